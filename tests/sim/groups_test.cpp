@@ -80,5 +80,69 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
   EXPECT_EQ(run_seeds(1, four, program_of<feeder>(256, 2 + 3 * 256))[Probe::out_of_memory], 0U);
 }
 
+constexpr std::size_t cold_bytes = 8192;
+
+Count words_of(const Block& first, const Block& second, const Block& shared) {
+  return word_of(first) + 10 * word_of(second) + 100 * word_of(shared);
+}
+
+// Everything is evicted while `toil` keeps the job from being quiet. Nobody reads each team's second task.
+template <Count Systems, Count TasksEach, bool Pinned = false>
+future<Count> cold_readers(const Arguments& /*unused*/) {
+  const future<Block> shared = ready(filled(cold_bytes, 3));
+  std::vector<future<Count>> words{spawn<toil>(Count{10})};
+  for (Count each = 0; each < Systems * TasksEach; ++each) {
+    const auto word = spawn<words_of>({.team = part(3 - each % Systems, 4), .pinned = Pinned, .group = true},
+                                      filled(cold_bytes, 1), filled(cold_bytes, 2), shared);
+    if (each < Systems) words.push_back(word);
+  }
+  return spawn<add_up>(words);
+}
+
+Block make_and_linger(Count word) {
+  static_cast<void>(spawn<toil>(Count{10}));
+  return filled(cold_bytes, word);
+}
+
+future<Count> cold_makers(const Arguments& /*unused*/) {
+  std::vector<future<Count>> words;
+  for (Count each = 0; each < 4; ++each)
+    words.push_back(spawn<word_of>(spawn<make_and_linger>({.team = part(each, 4), .group = true}, each)));
+  return spawn<add_up>(words);
+}
+
+Settings chilly() {
+  Settings settings = four;
+  settings.faults.chills = 60;
+  return settings;
+}
+
+TEST(Groups, TheirArgumentsAndInputsMayBeCold) {
+  const Probes probes = run_seeds(5, chilly(), program_of<cold_readers<4, 2>>(1 + 4 * 321, 11));
+  EXPECT_EQ(probes[Probe::ungrouped], 0U);
+  EXPECT_GE(probes[Probe::groups_run], 5 * 4U);
+  EXPECT_GE(probes[Probe::read_back_bytes], cold_bytes * 17 * 5);
+}
+
+TEST(Groups, TheirResultsMayBeCold) {
+  const Probes probes = run_seeds(5, chilly(), program_of<cold_makers>(6, 14));
+  EXPECT_EQ(probes[Probe::ungrouped], 0U);
+  EXPECT_EQ(probes[Probe::groups_run], 5 * 4U);
+}
+
+TEST(Groups, ALoneOneTakesItsColdArgumentsToAnotherMachine) {
+  for (const Program& program :
+       {program_of<cold_readers<1, 1>>(322, 4), program_of<cold_readers<1, 1, true>>(322, 4)})
+    EXPECT_GE(run_seeds(5, chilly(), program)[Probe::read_back_bytes], cold_bytes * 3 * 5);
+}
+
+TEST(Groups, ADamagedArgumentCostsAnAttemptButNotTheGroups) {
+  Settings settings = chilly();
+  settings.faults.rotten_files = 1;
+  const Probes probes = run_seeds(20, settings, program_of<cold_readers<4, 1>>(1 + 4 * 321, 7));
+  EXPECT_GT(probes[Probe::lost_values], 0U);
+  EXPECT_EQ(probes[Probe::ungrouped], 0U);
+}
+
 }  // namespace marked
 }  // namespace troth::sim

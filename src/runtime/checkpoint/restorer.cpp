@@ -152,16 +152,7 @@ void Restorer::submit(Task& task) {
   for (const Handle& handle : task.arguments->handles()) {
     if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
   }
-  if (Parcel& arguments = *task.arguments; task.start_domain != domain_.index && is_cold(arguments)) {
-    // They would be in memory until the other domain had room for them.
-    if ((task.spec.flags & TaskSpec::pinned) == 0 && domain_.budget.used() > domain_.budget.limit() / 2) {
-      task.start_domain = static_cast<std::uint16_t>(domain_.index);
-      task.node = any_node;
-    } else {
-      if (!BlockStore(context_).pin(arguments)) return context_.admit(task, domain_.cut.epoch.load());
-      context_.release(arguments);
-    }
-  }
+  warm_or_keep_here(context_, task);
   context_.submit(task, domain_.cut.epoch.load());
 }
 

@@ -2,6 +2,7 @@
 
 #include "runtime/domain/names.hpp"
 #include "runtime/promise/image.hpp"
+#include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -18,7 +19,9 @@ Reach::Reach(ThreadContext& context, std::span<Cell* const> roots) : context_(co
   for (Cell* const root : roots) note(*root);
   while (values_.size() < cells_.size() && can_travel_) {
     Cell& cell = *cells_[values_.size()];
-    Parcel* const value = values_.emplace_back(ThreadContext::pin(cell));
+    Parcel* const value = values_.emplace_back(cell.away       ? context.pin(cell)
+                                               : cell.is_set() ? cell.value
+                                                               : nullptr);
     if (value == nullptr) {
       missing_.push_back(&cell);
       continue;
@@ -37,7 +40,7 @@ Reach::Reach(ThreadContext& context, std::span<Cell* const> roots) : context_(co
 // Backwards, since an earlier value may hold the only handle to a later one's cell.
 Reach::~Reach() {
   for (std::size_t index = values_.size(); index-- > 0;) {
-    if (values_[index] != nullptr) context_.unpin(*cells_[index], *values_[index]);
+    if (values_[index] != nullptr && cells_[index]->away) context_.unpin(*cells_[index], *values_[index]);
   }
 }
 
@@ -50,15 +53,38 @@ bool Gathering::ask(Dataflow& flow, const Reach& reach) {
   return asked_.size() != before;
 }
 
+BundleWriter::~BundleWriter() { let_go(); }
+
+void BundleWriter::let_go() {
+  for (const Slice& slice : std::exchange(held_, {})) context_.release(*slice.owner);
+  if (read_back_ != nullptr) context_.release(*std::exchange(read_back_, nullptr));
+}
+
+Bytes BundleWriter::bytes_of(const Slice& slice) {
+  if (!is_cold(slice)) return {slice.data, slice.size};
+  if (read_back_ != nullptr && read_back_->stub.load(relaxed) != slice.owner)
+    context_.release(*std::exchange(read_back_, nullptr));
+  if (read_back_ == nullptr) read_back_ = &BlockStore(context_).read(*slice.owner);
+  return {read_back_->data() + offset_in_block(slice), slice.size};
+}
+
 void BundleWriter::put(Parcel& parcel, const Numbering& number_of) {
   ByteWriter head;
   write_head(head, parcel, [&](const Cell& cell) { head.put(number_of(cell)); });
   if (!keeps_times_) erase_time_from_shape(head.extend(0) - head.size());
   put(head);
-  visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
-    const auto [entry, is_new] = slices_.emplace(std::pair(slice.data, slice.size), slices_.size());
-    out_.add(std::as_bytes(std::span(&entry->second, 1)), is_new ? Bytes(slice.data, slice.size) : Bytes());
-  });
+  {
+    const ParcelLock hold(parcel);
+    visit_bulk(parcel, [&](std::size_t /*offset*/, const Slice& slice) {
+      ThreadContext::retain(*held_.emplace_back(slice).owner);
+    });
+  }
+  for (const Slice& slice : held_) {
+    const auto [entry, is_new] = slices_.emplace(
+        std::tuple(context_.name_of(*slice.owner), offset_in_block(slice), slice.size), slices_.size());
+    out_.add(std::as_bytes(std::span(&entry->second, 1)), is_new ? bytes_of(slice) : Bytes());
+  }
+  let_go();
 }
 
 void BundleWriter::put(const Reach& reach) {
@@ -70,6 +96,7 @@ void BundleWriter::put(const Reach& reach) {
 }
 
 BundleReader::~BundleReader() {
+  for (Parcel* const value : pinned_) flow_.release(*value);
   for (Block* const block : blocks_) flow_.release(*block);
 }
 
@@ -103,7 +130,8 @@ Parcel& BundleReader::parcel(std::span<Cell* const> cells) {
 std::vector<Cell*> BundleReader::values(Epoch epoch) {
   std::vector<Cell*> cells(record().get<std::uint64_t>());
   for (Cell*& cell : cells) cell = &flow_.new_cell(flow_.domain().index, 1);
-  for (Cell* const cell : cells) flow_.set(*cell, parcel(cells), epoch, 0);
+  for (Cell* const cell : cells)
+    flow_.set(*cell, *pinned_.emplace_back(ThreadContext::retain(parcel(cells))), epoch, 0);
   return cells;
 }
 

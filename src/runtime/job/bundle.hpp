@@ -10,7 +10,8 @@
 
 namespace troth::runtime {
 
-// The values that some futures lead to, as far as this domain has them. They are pinned while it lasts.
+// The values that some futures lead to, as far as this domain has them. Copies are pinned while it lasts.
+// A home's value may be cold, or turn so: all together might not fit in memory.
 class Reach {
  public:
   Reach(ThreadContext& context, std::span<Cell* const> roots);
@@ -52,14 +53,18 @@ class Gathering {
   unsigned rounds_ = 0;
 };
 
-// It throws what the disk does.
+// It takes parcels that are not pinned, and reads cold blocks back one at a time. It throws what the disk
+// does, or DamagedFile, having ended the attempt.
 class BundleWriter {
  public:
   using Numbering = std::function<std::uint32_t(const Cell&)>;
 
   // Without times, equal tasks and values give equal files.
-  BundleWriter(Disk& disk, const std::string& name, bool keeps_times)
-      : out_(disk, {name}), keeps_times_(keeps_times) {}
+  BundleWriter(ThreadContext& context, const std::string& name, bool keeps_times)
+      : context_(context), out_(*context.domain().attempt.bundles, {name}), keeps_times_(keeps_times) {}
+  ~BundleWriter();
+  BundleWriter(const BundleWriter&) = delete;
+  BundleWriter& operator=(const BundleWriter&) = delete;
 
   void put(const ByteWriter& record) { out_.add(record.bytes()); }
   void put(Parcel& parcel, const Numbering& number_of);
@@ -68,9 +73,17 @@ class BundleWriter {
   void flush() { out_.flush(); }
 
  private:
+  // They last until the next call.
+  Bytes bytes_of(const Slice& slice);
+  void let_go();
+
+  ThreadContext& context_;
   RecordWriter out_;
   const bool keeps_times_;
-  std::map<std::pair<const std::byte*, std::size_t>, std::uint32_t> slices_;  // each is written once
+  // Each is written once. It is known by its block, offset and size, since a cold one has no address.
+  std::map<std::tuple<BlockName, std::size_t, std::size_t>, std::uint32_t> slices_;
+  std::vector<Slice> held_;  // of the parcel that is being written
+  Block* read_back_ = nullptr;
 };
 
 // It reads in the order of writing. If it throws, what it had made is never freed, so the attempt must end.
@@ -85,7 +98,8 @@ class BundleReader {
   // It lasts until the next is read.
   ByteReader record();
   Parcel& parcel(std::span<Cell* const> cells);
-  // New promises with the values of a Reach, by number, each with a reference.
+  // New promises with the values of a Reach, by number, each with a reference. The values are pinned while
+  // the reader lasts.
   std::vector<Cell*> values(Epoch epoch);
 
  private:
@@ -94,6 +108,7 @@ class BundleReader {
   RecordReader in_;
   std::vector<std::byte> record_;
   std::vector<Block*> blocks_;
+  std::vector<Parcel*> pinned_;
 };
 
 }  // namespace troth::runtime

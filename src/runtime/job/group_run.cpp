@@ -1,6 +1,7 @@
 #include "runtime/job/group_run.hpp"
 
 #include "launch/groups.hpp"
+#include "runtime/store/damaged_file.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
@@ -56,6 +57,7 @@ ByteWriter GroupAccount::encode() const {
                      totals.unread_errors.count});
   out.put(std::array{totals.work.count(), totals.path.count()});
   out.put(totals.operations);
+  out.put(totals.evictions);
   out.put_all(totals.profile);
   out.put(std::uint64_t{totals.unread_errors.first.size()});
   for (const std::string& text : totals.unread_errors.first) out.put_all(text);
@@ -72,6 +74,7 @@ GroupAccount GroupAccount::decode(ByteReader in) {
     *count = in.get<std::uint64_t>();
   for (Duration* const time : {&totals.work, &totals.path}) *time = Duration(in.get<Duration::rep>());
   totals.operations = in.get<RemoteOperations>();
+  totals.evictions = in.get<Evictions>();
   totals.profile = in.get_all<std::vector<std::uint64_t>>();
   totals.unread_errors.first.resize(in.get<std::uint64_t>());
   for (std::string& text : totals.unread_errors.first) text = in.get_all<std::string>();
@@ -84,6 +87,7 @@ void add_up(Totals& into, const Totals& more) {
   for (const auto count : {&Totals::leaked_promises, &Totals::network_bytes, &Totals::network_packets})
     into.*count += more.*count;
   into.operations += more.operations;
+  into.evictions += more.evictions;
   into.path = std::max(into.path, more.path);
   into.profile.resize(std::max(into.profile.size(), more.profile.size()));
   for (std::size_t index = 0; index < more.profile.size(); ++index)
@@ -104,6 +108,8 @@ void make_group(Attempt& attempt, std::vector<std::string> files) {
 bool GroupEnding::or_fail(const std::function<void()>& step) {
   try {
     step();
+  } catch (const DamagedFile&) {
+    return false;  // the store ends the attempt, and the next may do better
   } catch (const std::exception& problem) {
     flow_.domain().fail(std::string("a group's result cannot be written: ") + problem.what());
   }
@@ -119,7 +125,7 @@ bool GroupEnding::write_values(Cell& root) {
   return or_fail([&] {
     if (!reach.missing().empty() || !reach.can_travel()) throw std::runtime_error("it is too large");
     Domain& domain = flow_.domain();
-    BundleWriter& out = out_.emplace(*domain.attempt.bundles, launch::group_result_file, true);
+    BundleWriter& out = out_.emplace(flow_, launch::group_result_file, true);
     ByteWriter head;
     head.put(reach.bytes());
     out.put(head);

@@ -6,6 +6,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "runtime/job/group_run.hpp"
+#include "runtime/store/block_store.hpp"
+#include "runtime/store/damaged_file.hpp"
 #include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
@@ -153,7 +155,6 @@ GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::strin
     group.is_read.push_back(task->result->away || all != handles[group.is_read.size()]);
   }
 
-  Disk& disk = *domain_.attempt.bundles;
   const std::uint64_t serial = ++last_serial_;
   const auto [values, is_new] =
       value_files.emplace(ties.from_outside(group.tasks), fmt::format("{}.values", serial));
@@ -161,13 +162,13 @@ GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::strin
   if (!reach.missing().empty() || !reach.can_travel())
     throw std::runtime_error("a group's arguments do not fit on one machine");
   if (is_new) {
-    BundleWriter out(disk, values->second, false);
+    BundleWriter out(flow_, values->second, false);
     out.put(reach);
     out.flush();
   }
 
   const std::string name = fmt::format("{}.tasks", serial);
-  BundleWriter out(disk, name, false);
+  BundleWriter out(flow_, name, false);
   std::vector<BundledTask> list;
   for (const Task* const task : group.tasks)
     list.push_back({spec_in_group(task->spec), group.is_read[list.size()] ? 1U : 0U});
@@ -211,6 +212,9 @@ void Groups::on_quiet() {
       tasks_out_ += group.tasks.size();
       out_.emplace(last_serial_, std::move(group));
     }
+  } catch (const DamagedFile&) {
+    has_given_up_ = true;  // only for this attempt, which the store ends
+    return;
   } catch (const std::exception& problem) {
     return give_up(problem.what());
   }
@@ -231,6 +235,7 @@ void Groups::run_here(std::span<Task* const> tasks) {
     task->spec.flags &= ~TaskSpec::group;
     task->saved = {};
     flow_.route(*task);
+    warm_or_keep_here(flow_, *task);
     flow_.submit(*task, epoch);
   }
 }

@@ -45,6 +45,11 @@ struct Evictions {
   std::uint64_t evicted_bytes = 0;
   std::uint64_t written_bytes = 0;  // for that alone, and not for a checkpoint
   std::uint64_t read_bytes = 0;
+
+  void operator+=(const Evictions& more) {
+    *this = {evicted_bytes + more.evicted_bytes, written_bytes + more.written_bytes,
+             read_bytes + more.read_bytes};
+  }
 };
 
 struct Totals {

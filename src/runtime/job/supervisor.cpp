@@ -36,8 +36,7 @@ Dealings dealings_of_all(const Words& each) {
     const auto [burden, operations, evictions] = in.get<Dealings>();
     all.burden.include(burden);
     all.operations += operations;
-    for (const auto count : {&Evictions::evicted_bytes, &Evictions::written_bytes, &Evictions::read_bytes})
-      all.evictions.*count += evictions.*count;
+    all.evictions += evictions;
   }
   return all;
 }

@@ -53,6 +53,18 @@ std::size_t cold_bytes_of(Store& store, Task& task) {
   return cold_bytes_of(store, {cold.data(), cold.size()});
 }
 
+void warm_or_keep_here(ThreadContext& context, Task& task) {
+  const Domain& domain = context.domain();
+  Parcel& arguments = *task.arguments;
+  if (task.start_domain == domain.index || !is_cold(arguments)) return;
+  // They will be in memory until the other domain has room for them.
+  const bool may_leave =
+      (task.spec.flags & TaskSpec::pinned) != 0 || domain.budget.used() <= domain.budget.limit() / 2;
+  if (may_leave && BlockStore(context).pin(arguments)) return context.release(arguments);
+  task.start_domain = static_cast<std::uint16_t>(domain.index);
+  task.node = any_node;
+}
+
 std::size_t BlockStore::batch_bytes() const {
   return std::min(domain_.budget.limit() / batches_in_budget, most_batch_bytes);
 }

@@ -14,6 +14,10 @@ std::size_t cold_bytes_of(Store& store, std::span<Parcel* const> parcels);
 // The same for what a task needs in order to go on, and has here.
 std::size_t cold_bytes_of(Store& store, Task& task);
 
+// For a task that is routed but not yet submitted. Cold arguments cannot be sent, so either they are read
+// back, or the task is to start here.
+void warm_or_keep_here(ThreadContext& context, Task& task);
+
 // It costs nothing to make.
 class BlockStore {
  public:
