@@ -9,6 +9,11 @@ PROGRAM = BIN.parent / "tests/memory_cases"
 
 
 class MemoryTest(ClusterTest):
+    def test_dropped_cycles_of_futures_are_freed(self) -> None:
+        self.up(1, "--memory", "64M")
+        report = self.wait(self.troth("submit", "--", PROGRAM, "cycles").strip())
+        self.assertEqual(report["evicted_bytes"], 0, "they went to the disk")
+
     def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
         self.up(2, "--memory", "64M")
         job = self.troth("submit", "--", PROGRAM, "remote_spawns").strip()

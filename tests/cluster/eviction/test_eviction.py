@@ -26,15 +26,18 @@ def rot(file: pathlib.Path) -> None:
 
 
 class ColdValuesTest(ClusterTest):
-    def hoard(self, machines: int, mebibytes: int, memory: str = "32M") -> str:
+    def hoard(self, machines: int, mebibytes: int, *options: str) -> str:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
-        self.troth("up", "--machines", machines, "--nodes", 1, "--workers", 2, "--memory", memory)
-        job = self.troth("submit", "--", PROGRAMS / "cold_values", mebibytes, self.release_file).strip()
+        self.troth("up", "--machines", machines, "--nodes", 1, "--workers", 2, "--memory", "32M")
+        job = self.troth("submit", *options, "--", PROGRAMS / "cold_values", mebibytes, self.release_file).strip()
         eventually("the values are made", pathlib.Path(f"{self.release_file}.made").exists)
         # The first may have been cut before that.
         self.await_checkpoint(job)
         self.await_checkpoint(job)
         return job
+
+    def has_evicted_files(self) -> bool:
+        return any("-cold-" in "".join(names) for *_, names in os.walk(self.dir))
 
     def assert_right(self, job: str, mebibytes: int) -> Any:
         self.release()
@@ -47,12 +50,36 @@ class ColdValuesTest(ClusterTest):
         eventually("the status says so", lambda: "on its disk" in self.job(job)["note"])
         report = self.assert_right(job, 192)
         self.assertGreater(min(report["evicted_bytes"], report["read_back_bytes"]), 128 * MIB)
-        eventually("the files go", lambda: not any("-cold-" in "".join(names) for *_, names in os.walk(self.dir)))
+        eventually("the files go", lambda: not self.has_evicted_files())
 
     def test_the_survivors_take_over_a_machine_with_three_budgets(self) -> None:
         job = self.hoard(3, 288)
         self.kill_machines("m2")
         self.assertGreater(self.assert_right(job, 288)["restored_tasks"], 288 * 9)
+
+    def test_a_held_job_takes_its_cold_values_to_other_machines(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "3600000"  # so only the final cut has them
+        self.troth("up", "--machines", 4, "--nodes", 1, "--workers", 2, "--memory", "32M", "--grace", 1000)
+        self.troth("ready", "--machines", 4)
+        job = self.troth("submit", "--machines", 2, "--", PROGRAMS / "cold_values", 192, self.release_file).strip()
+        eventually("the values are made", pathlib.Path(f"{self.release_file}.made").exists)
+        keepers = {each["keeper_pid"] for each in self.status()["machines"] if each["node_pids"]}
+        self.troth("hold", job)
+        eventually("the evicted files go", lambda: not self.has_evicted_files())
+        for pid in keepers:
+            os.kill(pid, signal.SIGTERM)
+        eventually("its machines have left", lambda: not keepers & set(self.processes()))
+        self.troth("resume", job)
+        self.assertGreater(self.assert_right(job, 192)["restored_tasks"], 192 * 9)
+
+    def test_a_machine_that_a_job_gives_up_keeps_none_of_its_evicted_files(self) -> None:
+        job = self.hoard(2, 192, "--machines", "1:2")
+        first_attempts = "machines/*/checkpoints/*/files/0001*-cold-*"
+        self.assertTrue(any(self.dir.glob(first_attempts)))
+        self.troth("submit", "--priority", 1, "--machines", 1, "--", PROGRAMS / "cold_values", 0, self.release_file)
+        self.await_checkpoint(job, 2)
+        eventually("they go", lambda: not any(self.dir.glob(first_attempts)))
+        self.assert_right(job, 192)
 
     def test_a_damaged_value_comes_from_the_checkpoint(self) -> None:
         job = self.hoard(1, 96)
@@ -70,11 +97,13 @@ class ColdValuesTest(ClusterTest):
 
 
 class DirectTest(ClusterTest):
-    def run_directly(self, folder: object, nodes: int = 1) -> "subprocess.CompletedProcess[str]":
-        """Its budget is 64 MiB, and it has four times as much."""
-        limits = {"SLURMD_NODENAME": "here", "SLURM_MEM_PER_NODE": "80", "TROTH_WORKERS": "2"}
+    def run_directly(
+        self, folder: object, nodes: int = 1, workers: int = 2, job: tuple[str, ...] = ("cold_values", "256", "/")
+    ) -> "subprocess.CompletedProcess[str]":
+        """Its budget is 64 MiB, and it has several times as much."""
+        limits = {"SLURMD_NODENAME": "here", "SLURM_MEM_PER_NODE": "80", "TROTH_WORKERS": str(workers)}
         environment = {**self.environment, **limits, "TMPDIR": str(folder), "TROTH_NODES": str(nodes)}
-        command = [str(PROGRAMS / "cold_values"), "256", "/"]
+        command = [str(PROGRAMS / job[0]), *job[1:]]
         return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
 
     def test_a_direct_run_evicts_and_leaves_no_file(self) -> None:
@@ -88,6 +117,10 @@ class DirectTest(ClusterTest):
 
     def test_a_folder_in_memory_takes_no_values(self) -> None:
         self.assertRegex(self.run_directly("/dev/shm").stderr, "out of memory.*/dev/shm.*TMPDIR.*itself in memory")
+
+    def test_without_a_disk_a_loop_that_shuts_out_its_readers_is_told_the_hint(self) -> None:
+        ended = self.run_directly("/dev/shm", workers=1, job=("readers", "late"))
+        self.assertRegex(ended.stderr, r"out of memory: .*\{\.any_worker = true\}")
 
     def test_a_folder_that_takes_no_file_is_named(self) -> None:
         self.assertRegex(self.run_directly(self.scratch / "none").stderr, r"out of memory.*/none.*\d MiB free there")
