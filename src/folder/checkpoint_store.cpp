@@ -112,6 +112,14 @@ std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, co
   }
 }
 
+void CheckpointStore::end_attempt(const std::string& job, const std::string& token) {
+  const std::lock_guard lock(mutex_);
+  if (const auto current = tokens_.find(job); current == tokens_.end() || current->second != token) return;
+  for (const fs::path& file : list_folder(files_of(job))) {
+    if (file.filename().string().find(launch::evicted_mark) != std::string::npos) discard(file);
+  }
+}
+
 std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const Checkpoint& restore) {
   std::vector<SavedPart> whole;
   std::set<fs::path> needed;

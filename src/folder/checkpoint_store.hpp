@@ -56,6 +56,9 @@ class CheckpointStore {
   std::vector<SavedPart> begin_attempt(const std::string& job, const std::string& token,
                                        const Checkpoint& restore);
 
+  // Deletes the files of evicted values, which no checkpoint needs, unless a later attempt has begun.
+  void end_attempt(const std::string& job, const std::string& token);
+
   // The part of `checkpoint` that `domain` saved. Throws if it is not here.
   [[nodiscard]] SavedPart find(const std::string& job, const Checkpoint& checkpoint,
                                std::uint32_t domain) const;

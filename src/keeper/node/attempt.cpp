@@ -97,7 +97,8 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
                         then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
     if (*over) return;
     // Whoever lets go of the folder last deletes it.
-    const auto release = [&machine](Prepared* prepared) {
+    const auto release = [&machine, job = order.submission.id, token = order.token](Prepared* prepared) {
+      machine.janitor.post([&machine, job, token] { machine.checkpoints.end_attempt(job, token); });
       machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
     };
     const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);

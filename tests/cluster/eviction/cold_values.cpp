@@ -1,5 +1,6 @@
 // Makes values of many sizes, waits for a file, and then checks every word of each on two machines.
-// Usage: cold_values MEBIBYTES FILE. The result is the number of MiB that were right, twice over.
+// Usage: cold_values MEBIBYTES FILE [groups]. The result is the number of MiB that were right, twice over.
+// With `groups`, each of two groups does all that.
 #include <filesystem>
 #include <thread>
 #include <troth/troth.hpp>
@@ -51,11 +52,19 @@ future<Word> await_file(Word after, const std::string& file, const std::vector<f
   return spawn<await_file>(after, file, values);
 }
 
-future<Word> root(const std::vector<std::string>& arguments) {
+future<Word> hoard(const std::vector<std::string>& arguments) {
   std::vector<future<Value>> values;
   for (Word index = 0; index < std::stoul(arguments.at(0)) / 2 * 9; ++index)
     values.push_back(spawn<make>({.place = troth::on_machine(index)}, index));
   return spawn<await_file>(check_all(values, 1), arguments.at(1), values);
+}
+
+Word add(Word left, Word right) { return left + right; }
+
+future<Word> root(const std::vector<std::string>& arguments) {
+  if (arguments.size() < 3) return hoard(arguments);
+  const future<Word> first = spawn<hoard>({.team = troth::part(0, 2), .group = true}, arguments);
+  return spawn<add>(first, spawn<hoard>({.team = troth::part(1, 2), .group = true}, arguments));
 }
 
 }  // namespace

@@ -72,6 +72,20 @@ class ColdValuesTest(ClusterTest):
         self.troth("resume", job)
         self.assertGreater(self.assert_right(job, 192)["restored_tasks"], 192 * 9)
 
+    def test_held_groups_keep_their_cold_values_but_no_evicted_files(self) -> None:
+        self.up(4, "--memory", "32M", "--grace", 1000)
+        self.troth("ready", "--machines", 4)
+        job = self.troth("submit", "--", PROGRAMS / "cold_values", 192, self.release_file, "groups").strip()
+        eventually("the trunk narrows", lambda: (self.job(job)["groups"] or {}).get("trunk_machines") == 1)
+        for name in ("m0", "m1", "m2", "m3"):
+            eventually("its group evicts", lambda: any(self.folder(name).glob("checkpoints/*%*/files/*-cold-*")))
+        self.troth("hold", job)
+        eventually("the evicted files go", lambda: not self.has_evicted_files())
+        self.troth("resume", job)
+        report = self.assert_right(job, 384)
+        self.assertEqual((report["groups"]["done"], report["groups"]["given_up"]), (2, ""))
+        self.assertGreater(report["read_back_bytes"], 128 * MIB)
+
     def test_a_machine_that_a_job_gives_up_keeps_none_of_its_evicted_files(self) -> None:
         job = self.hoard(2, 192, "--machines", "1:2")
         first_attempts = "machines/*/checkpoints/*/files/0001*-cold-*"
