@@ -97,7 +97,8 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
                         then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
     if (*over) return;
     // Whoever lets go of the folder last deletes it.
-    const auto release = [&machine](Prepared* prepared) {
+    const auto release = [&machine, job = order.submission.id, token = order.token](Prepared* prepared) {
+      machine.janitor.post([&machine, job, token] { machine.checkpoints.end_attempt(job, token); });
       machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
     };
     const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);
@@ -271,7 +272,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain({domain.started ? own : Trouble::no_start, error});
   } else if (type == "unwritten") {
     complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
-  } else if (type == "stuck") {
+  } else if (type == "stuck" || type == "value_lost") {
     complain({Trouble::unfit, message.at("error")});
   } else if (type == "diverged") {
     complain({Trouble::bad_part, message.at("error"), whole_checkpoint});

@@ -1,4 +1,5 @@
 #include "runtime/checkpoint/restorer.hpp"
+#include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -151,6 +152,7 @@ void Restorer::submit(Task& task) {
   for (const Handle& handle : task.arguments->handles()) {
     if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
   }
+  warm_or_keep_here(context_, task);
   context_.submit(task, domain_.cut.epoch.load());
 }
 
