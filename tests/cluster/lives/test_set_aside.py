@@ -40,6 +40,12 @@ class SetAsideCase(ClusterTest):
     def kept(self, job: str) -> list[pathlib.Path]:
         return list(self.dir.glob(f"machines/*/kept/*/{job}.*"))
 
+    def finish_monday(self) -> str:
+        """Leaves only its result. A cluster that stopped sooner would set its program aside too."""
+        name = self.finish("a", "monday")
+        eventually("its program is released", lambda: len(self.kept("a")) == 2)
+        return name
+
     def await_a_release(self) -> None:
         """Two, since a machine's answer to one may lead to a deletion in the next."""
         for _ in range(2):
@@ -89,7 +95,7 @@ class RestoreTest(SetAsideCase):
         self.up(2)
         self.back_up("m0/catalog", "m1/catalog")
         self.troth("up")
-        monday = self.finish("a", "monday")
+        monday = self.finish_monday()
         held = self.submit_held()
         held += "@" + self.job(held)["life"]
         self.restore("m0/catalog", "m1/catalog")
@@ -220,7 +226,7 @@ class NamesakeTest(SetAsideCase):
         catalogs = [f"m{index}/catalog" for index in range(machines)]
         self.back_up(*catalogs)
         self.troth("up")
-        monday = self.finish("a", "monday")
+        monday = self.finish_monday()
         self.restore(*catalogs)
         self.troth("up")
         return monday
