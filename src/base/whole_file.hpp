@@ -28,6 +28,14 @@ inline void write_all(int descriptor, std::string_view bytes, const std::filesys
   }
 }
 
+// A large file that is to be synced goes to the disk while it is being written, and not only afterwards.
+[[nodiscard]] inline bool is_writeback_due(std::uint64_t earlier_bytes, std::uint64_t new_bytes) {
+  constexpr std::uint64_t step_bytes = std::uint64_t{8} << 20;
+  return earlier_bytes % step_bytes + new_bytes >= step_bytes;
+}
+// It neither waits nor takes an error from the sync that follows.
+inline void start_writeback(int descriptor) { ::sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE); }
+
 // An open file, closed on destruction and not inherited by programs that this one starts.
 class OpenFile {
  public:

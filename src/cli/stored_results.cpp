@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/receipts.hpp"
+#include "folder/blob_store.hpp"
 #include "folder/config.hpp"
 #include "folder/set_aside.hpp"
 
@@ -67,6 +68,21 @@ bool is_sound(const fs::path& copy) {
     remark("troth: {}\n", error.what());
     return false;
   }
+}
+
+void fill_from_folders(const Found& found, const std::string& job, const keeper::Filling& filling) {
+  const std::string name = keeper::kept_name(job, filling.segment);
+  for (const fs::path& folder : found.keepers) {
+    for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder)) {
+      if (fs::exists(node / name) && is_sound(node / name))
+        return keeper::read_chunks(node / name, filling.sink());
+    }
+  }
+  throw std::runtime_error(
+      fmt::format("job {}'s result lies in segments on several machines, and these folders have no sound "
+                  "copy of {}; start "
+                  "the cluster, or give a folder that has every keeper's",
+                  job, name));
 }
 
 std::string hash_of_copy(const fs::path& copy) { return copy.extension().string().erase(0, 1); }
@@ -178,8 +194,11 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     if (copy.filename() != copies.begin()->first.filename())
       throw std::runtime_error(fmt::format("job {} has several results; give one of {}", job, names));
   }
+  const auto fill = [&](const std::vector<keeper::Filling>& fillings) {
+    for (const keeper::Filling& filling : fillings) fill_from_folders(found, name.id, filling);
+  };
   for (const auto& [copy, life] : copies) {
-    if (is_sound(copy)) return keeper::unpack_result(copy, out);
+    if (is_sound(copy)) return keeper::unpack_result(copy, out, fill);
   }
   throw std::runtime_error(fmt::format("every copy of job {}'s result in {} is damaged", job, dir.string()));
 }

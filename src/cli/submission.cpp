@@ -9,11 +9,11 @@
 #include <sstream>
 
 #include "cli/environment_choice.hpp"
+#include "cli/holders.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
-#include "folder/blob_store.hpp"
 #include "folder/identity.hpp"
 #include "launch/file_names.hpp"
 #include "launch/spared_inputs.hpp"
@@ -168,33 +168,6 @@ bool is_lost(Client& client, const Json& holder) {
          keeper::has_namesake_at(client.tls(), holder.at("address"), holder.at("name"), holder.at("boot"));
 }
 
-std::optional<keeper::Unpacked> fetch_from(keeper::Connection& holder, const Json& summary,
-                                           const std::optional<fs::path>& folder) {
-  keeper::ResultReader reader(folder);
-  if (!download(holder, summary.at("result_blob"), [&](std::string_view bytes) { reader.append(bytes); }))
-    return std::nullopt;
-  return reader.publish();
-}
-
-std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,
-                                                   const std::optional<fs::path>& folder) {
-  const Json status = client.call("status", {{"jobs", false}});
-  for (const Json& copy : summary.at("result_copies")) {
-    for (const Json& machine : status.at("machines")) {
-      if (machine.at("name") != copy.at("machine") || machine.at("state") == "down") continue;
-      try {
-        keeper::Connection holder(client.tls(), machine.at("address").get<std::string>());
-        if (auto result = fetch_from(holder, summary, folder)) return result;
-      } catch (const keeper::NetworkError&) {
-        continue;
-      } catch (const keeper::Refusal&) {
-        continue;
-      }
-    }
-  }
-  return std::nullopt;
-}
-
 // Without the result's files, which may be terabytes.
 void fetch_text(keeper::Connection& holder, Json& job) {
   const Json answer = holder.call(
@@ -236,7 +209,8 @@ Parcel wrap(const JobOptions& options) {
                  .checkpoints = !options.no_checkpoints,
                  .trace = options.trace,
                  .priority = options.priority,
-                 .least_machines = options.least_machines}};
+                 .least_machines = options.least_machines,
+                 .whole_result = options.whole_result}};
   keeper::Submission& submission = parcel.submission;
   if (!std::regex_match(submission.id, std::regex("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"))) {
     throw std::runtime_error(
@@ -376,7 +350,7 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
                                            summary["state"].get<std::string>(),
                                            error.empty() ? "" : ": " + error));
     }
-    if (auto result = fetch_from_holders(client, summary, folder)) return std::move(*result);
+    if (auto result = Holders(client).fetch_result(summary, folder)) return std::move(*result);
     if (now() > deadline)
       throw std::runtime_error(fmt::format("no machine that is up has a sound copy of job {}'s result", job));
   }

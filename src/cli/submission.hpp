@@ -20,6 +20,7 @@ struct JobOptions {
   bool no_checkpoints = false;
   bool trace = false;
   bool reads_standard_input = false;
+  bool whole_result = false;
 };
 
 struct Parcel {

@@ -6,6 +6,7 @@
 // the whole state again.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -69,10 +70,11 @@ struct Submission {
       Json::object();  // of its files; see store/job_inputs.hpp. No part of what makes two jobs the same
   std::int32_t priority = 0;
   std::uint32_t least_machines =
-      0;  // with 0 it first waits for all that it takes, and later makes do with any
+      0;                      // with 0 it first waits for all that it takes, and later makes do with any
+  bool whole_result = false;  // it has no segments, so that one folder can give it once the cluster has gone
 };
 TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
-           lacks_standard_input, origins, priority, least_machines)
+           lacks_standard_input, origins, priority, least_machines, whole_result)
 
 inline constexpr const char* unsent_input_error =
     "the program read its standard input, which was not sent with the job; redirect it from a file, or give "
@@ -138,6 +140,28 @@ struct Copy {
 };
 TROTH_JSON(Copy, machine, node, path)
 
+inline Names machines_of(const std::vector<Copy>& copies) {
+  Names machines;
+  std::ranges::transform(copies, std::back_inserter(machines), &Copy::machine);
+  return machines;
+}
+
+// Blobs of one job that the same machines hold.
+struct KeptFile {
+  std::vector<Blob> blobs;
+  std::vector<Copy> copies;
+  Names lacking;  // those machines of `copies` that have been found without theirs
+};
+TROTH_JSON(KeptFile, blobs, copies, lacking)
+
+// A job's "result_segments", as clients get them.
+inline Json list_segments(const std::vector<KeptFile>& segments) {
+  Json list = Json::array();
+  for (const KeptFile& segment : segments)
+    list.emplace_back(segment.blobs.front())["machines"] = machines_of(segment.copies);
+  return list;
+}
+
 // The catalog's record of a job. Its size is bounded, whatever the cluster's.
 struct JobRecord {
   int format = format_version;
@@ -168,8 +192,9 @@ struct JobRecord {
   std::vector<Copy> copies;  // of the program and inputs until the job is done, and then of its result
   Names lacking;             // those machines of `copies` that have been found without theirs
   Blob result;
-  Json result_figures;        // what `figures` are to be, while `result` is being copied
-  double start_seconds = -1;  // from submission until an attempt first ran on every machine
+  std::vector<KeptFile> segments;  // of that; see folder/result_file.hpp
+  Json result_figures;             // what `figures` are to be, while `result` is being copied
+  double start_seconds = -1;       // from submission until an attempt first ran on every machine
   Json figures = Json::object();
   Json history = Json::array();  // see History
   std::uint32_t narrowings = 0;  // attempts that only went on with fewer machines, which clients do not count
@@ -181,7 +206,7 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, narrowings, groups, ungrouped, held)
+           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
@@ -363,14 +388,15 @@ struct Share {
   std::int64_t restored_tasks = -1;  // from the root's machine, once every domain has resumed
   Verdict verdict;
   Blob result;
-  Json figures;          // from `done`
-  bool audited = false;  // after Signal::failing
+  std::vector<std::pair<Blob, std::string>> segments;  // of that, with the machines that wrote them
+  Json figures;                                        // from `done`
+  bool audited = false;                                // after Signal::failing
   bool measured = false;
   Usage usage;
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
            identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
-           pauses)
+           pauses, segments)
 
 struct Report {
   Member member;

@@ -238,6 +238,17 @@ Blob BlobStore::add(const std::function<void(const Sink&)>& fill, const std::opt
   return admit(fill, expected);
 }
 
+void BlobStore::adopt(const fs::path& file, const std::string& hash) {
+  const fs::path path = cache_ / plain_name(hash);
+  if (::rename(file.c_str(), path.c_str()) != 0) add([&](const Sink& sink) { consume_chunks(file, sink); });
+  if (!verify(path, hash)) {
+    condemn(path);
+    throw std::runtime_error(file.string() + " changed on the disk after it was written");
+  }
+  const std::lock_guard lock(mutex_);
+  results_.insert(hash);
+}
+
 void BlobStore::note_wanted(const Blob& blob) {
   const std::lock_guard lock(mutex_);
   uploaded_.erase(blob.hash);

@@ -60,6 +60,8 @@ class BlobStore {
   // Adds what `fill` writes. Throws if that is not `expected`, which makes it an upload: that stays for as
   // long as others follow it, since its job comes only after the last.
   Blob add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected = {});
+  // The same for a part of a result that is in `file`, which it takes. Throws if that has another hash.
+  void adopt(const fs::path& file, const std::string& hash);
   // Returns the blob's path in the cache, having fetched it from `relay` (which may be "") or `sources`.
   // Once it is `over`, it gives way to a caller who would not use its source, which may be a slow one.
   fs::path obtain(const Blob& blob, const std::string& relay, const Names& sources,

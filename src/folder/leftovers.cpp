@@ -8,6 +8,7 @@
 #include "folder/blob_store.hpp"
 #include "folder/config.hpp"
 #include "folder/log_folder.hpp"
+#include "launch/annex.hpp"
 
 namespace troth::keeper {
 
@@ -34,15 +35,17 @@ Json read_checked(const fs::path& file) {
 }
 
 // Null for a program or an input.
-Json header_of_result(const fs::path& file) {
+Json header_of_kept(const fs::path& file) {
   constexpr std::string_view start = R"({"files":[)";
+  static_assert(start.size() == launch::annex_start.size());
   std::string head(start.size(), '\0');
   std::string rest;
   std::ifstream stream(file, std::ios::binary);
-  if (stream.read(head.data(), std::ssize(head)) && head == start) std::getline(stream, rest);
+  if (stream.read(head.data(), std::ssize(head)) && (head == start || head == launch::annex_start))
+    std::getline(stream, rest);
   if (!stream.is_open() || stream.bad()) throw_errno("cannot read " + file.string());
   Json header = Json::parse(head + rest, nullptr, false);
-  if (!header.is_object() || !header.contains("text_bytes") ||
+  if (!header.is_object() || !header.contains(head == start ? "text_bytes" : "life") ||
       header.value("job", Json()) != Json(file.stem().string()))
     return nullptr;
   if (!header["life"].is_string()) header["life"] = "";
@@ -81,13 +84,18 @@ std::pair<std::string, std::string> job_and_hash(const std::string& kept_name) {
 Stray describe(const fs::path& dir, const fs::path& file, const std::string& upgrade,
                std::map<std::string, Owners>& owners) {
   const auto [job, hash] = job_and_hash(file.filename());
-  const Json header = header_of_result(file);
+  const Json header = header_of_kept(file);
   Stray stray{.job = job, .blob = {hash, fs::file_size(file)}, .path = file};
   if (!header.is_null()) {
     stray.life = header.at("life");
-    stray.is_result = true;
+    stray.is_annex = header.contains("annex");
+    stray.is_result = !stray.is_annex;
     stray.is_provisional = is_provisional(dir, file.filename());
-    stray.result_files = header.at("files").size();
+    stray.result_files = header.value("files", Json()).size();
+    run_logged([&] {  // the line has passed no checksum
+      stray.segments = header.value("segments", stray.segments);
+      stray.token = header.value("token", "");
+    });
   }
   if (!stray.life.empty() && !is_early(stray.life)) return stray;
   if (!owners.contains(job)) owners[job] = read_owners(dir, job);
@@ -118,8 +126,9 @@ bool is_kept(const fs::path& dir, const std::string& name) {
 }  // namespace
 
 std::optional<std::string> life_of_result(const fs::path& file) {
-  const Json header = header_of_result(file);
-  return header.is_null() ? std::nullopt : std::optional(header.at("life").get<std::string>());
+  const Json header = header_of_kept(file);
+  return header.is_null() || header.contains("annex") ? std::nullopt
+                                                      : std::optional(header.at("life").get<std::string>());
 }
 
 std::string noted_life(const std::string& life, const std::string& upgrade) {
@@ -193,7 +202,7 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
     if (evidence.wanted.contains(name)) continue;
     try {
       Stray stray = describe(dir, file, evidence.upgrade, owners);
-      const Lives& known = stray.is_result ? evidence.settled : evidence.listed;
+      const Lives& known = stray.is_result || stray.is_annex ? evidence.settled : evidence.listed;
       const bool is_over =
           known.contains(stray.life) || (stray.is_provisional && evidence.ended.contains(stray.life));
       if (evidence.spent.contains(name) || (!stray.life.empty() && is_over)) {

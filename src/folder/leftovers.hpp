@@ -11,8 +11,8 @@ namespace troth::keeper {
 // Has the Deletions that the keeper has heard of, so that they are known while the cluster is stopped.
 inline constexpr const char* deletions_file = "deleted";
 
-// The life that a kept result names, which is "" if an earlier version wrote it. None for a program or an
-// input. Throws std::system_error if the file cannot be read.
+// The life that a kept result names, which is "" if an earlier version wrote it. None for any other
+// file. Throws std::system_error if the file cannot be read.
 [[nodiscard]] std::optional<std::string> life_of_result(const fs::path& file);
 
 // Programs, inputs and the results of earlier versions name no life. So the keeper's folder `dir` notes the
@@ -55,8 +55,12 @@ struct Stray {
   bool is_unaccepted = false;
   bool is_provisional = false;
   std::string path;
+  bool is_annex = false;
+  std::vector<Blob> segments;  // of a result
+  std::string token;           // of the attempt, for a segment or a result that has any
 };
-TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path)
+TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path, is_annex,
+           segments, token)
 
 struct Sorting {
   std::set<std::string> spent;

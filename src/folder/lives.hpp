@@ -33,7 +33,7 @@ TROTH_JSON(Lives, runs)
 struct Deletions {
   Lives lives;
   Names old_results;  // hashes, for results whose files name no life, were set aside, or whose job was
-                      // cancelled
+                      // cancelled; and the tokens of their segments
   std::uint64_t count = 0;
   Names latest_ids;
   std::map<std::string, std::string> latest_lives;  // of those ids

@@ -6,12 +6,15 @@
 #include <fstream>
 #include <set>
 
+#include "launch/annex.hpp"
 #include "launch/file_names.hpp"
 #include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
 namespace {
+
+constexpr int format_with_segments = 2;
 
 // A program built with 0.2.0 or earlier could return two files of one name, or a name that is too long.
 fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
@@ -22,10 +25,19 @@ fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
   }
 }
 
+std::vector<launch::Extent> extents_in(const std::string& table) {
+  std::vector<launch::Extent> extents(table.size() / sizeof(launch::Extent));
+  table.copy(reinterpret_cast<char*>(extents.data()), extents.size() * sizeof(launch::Extent));
+  return extents;
+}
+
 }  // namespace
 
-void pack_result(const std::string& job, const std::string& life, const Json& inputs, const Json& done,
-                 const fs::path& folder, const Sink& sink) {
+std::string segment_line(const Order& order) {
+  return launch::annex_line("segment", order.submission.id, order.life, {{"token", order.token}});
+}
+
+void pack_result(const Order& order, const Json& done, const fs::path& folder, const Sink& sink) {
   // A program that was built with an earlier version states no checksums.
   std::vector<std::pair<fs::path, Blob>> pieces;
   const auto add = [&](const std::string& path, Blob stated) {
@@ -33,14 +45,22 @@ void pack_result(const std::string& job, const std::string& life, const Json& in
     return pieces.emplace_back(folder / path, std::move(stated)).second.bytes;
   };
   Json header{{"format", format_version},
-              {"job", job},
-              {"life", life},
-              {"inputs", inputs},
+              {"job", order.submission.id},
+              {"life", order.life},
+              {"inputs", list_inputs(order.submission)},
               {"text_bytes", add(done.at("text_file"), done.value("text_blob", Blob()))},
               {"files", Json::array()}};
   for (const Json& file : done.value("files", Json::array()))
     header["files"].push_back(
         {{"name", file.at("name")}, {"bytes", add(file.at("path"), file.value("blob", Blob()))}});
+  if (const Json spread = done.value("spread", Json()); !spread.is_null()) {
+    header.update({{"format", format_with_segments},
+                   {"segments", spread.at("segments").get<std::vector<Blob>>()},
+                   {"token", order.token}});
+    for (std::size_t index = 0; Json & file : header["files"])
+      file["extents"] = spread.at("extents").at(index++);
+    add(spread.at("table").at("path"), spread["table"].at("blob"));
+  }
   sink(to_text(header) + "\n");
   for (const auto& [piece, stated] : pieces) {
     Checksum checksum;
@@ -72,16 +92,17 @@ void ResultReader::append(std::string_view bytes) try {
     }
     bytes.remove_prefix(some.size());
     left_ -= some.size();
-    if (left_ > 0 || drafts_.size() == sizes_.size()) return;
+    if (left_ > 0 || drafts_.size() == sizes_.size()) break;
     next_file();
   }
+  if (!segments_.empty()) table_ += bytes;
 } catch (const std::exception&) {
   failure_ = std::current_exception();
 }
 
 void ResultReader::read_header() {
   const Json header = Json::parse(line_);
-  if (header.at("format") != format_version)
+  if (header.at("format") != format_version && header["format"] != format_with_segments)
     throw std::runtime_error("the result was written by another version of Troth");
   has_header_ = true;
   left_ = header.at("text_bytes");
@@ -96,7 +117,9 @@ void ResultReader::read_header() {
     if (target == *folder_) throw std::runtime_error("a file of the result has no name");
     result_.files.push_back(distinct_name(target, taken));
     sizes_.push_back(entry.at("bytes"));
+    extent_counts_.push_back(entry.value("extents", std::uint64_t{0}));
   }
+  segments_ = header.value("segments", segments_);
 }
 
 // A result may have more files than this process may keep open, so each is closed under its passing name.
@@ -112,15 +135,35 @@ void ResultReader::next_file() {
   drafts_.emplace_back(folder);
 }
 
-Unpacked ResultReader::publish() {
+void ResultReader::fill_from_segments(const Filler& filler) const {
+  std::vector<fs::path> files;
+  std::ranges::transform(drafts_, std::back_inserter(files), &Draft::path);
+  std::vector<Filling> fillings;
+  fillings.reserve(segments_.size());
+  for (const Blob& segment : segments_) fillings.push_back({segment, files});
+  const std::vector<launch::Extent> extents = extents_in(table_);
+  for (std::size_t file = 0, next = 0; file < files.size(); ++file) {
+    for (std::uint64_t size = sizes_[file], left = extent_counts_[file]; left > 0; --left) {
+      const launch::Extent& extent = extents.at(next++);
+      fillings.at(extent.segment)
+          .landings.push_back({extent, file, std::exchange(size, size + extent.bytes)});
+    }
+  }
+  for (Filling& filling : fillings)
+    std::ranges::sort(filling.landings, {}, [](const Landing& landing) { return landing.extent.offset; });
+  filler(fillings);
+}
+
+Unpacked ResultReader::publish(const Filler& filler) {
   if (failure_) std::rethrow_exception(failure_);
   if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
   close_file();
+  if (!segments_.empty()) fill_from_segments(filler);
   std::set taken(result_.files.begin(), result_.files.end());
   for (std::size_t index = 0; index < drafts_.size(); ++index) {
     fs::path& file = result_.files[index];
     if (result_.inputs.contains(file)) {
-      if (has_content(file, drafts_[index].blob())) continue;
+      if (has_content(file, identify(drafts_[index].path()))) continue;
       const fs::path input = std::exchange(file, launch::spare_name(file, taken));
       result_.spared.push_back(launch::spared_message(input, file));
     }
@@ -146,10 +189,10 @@ std::optional<std::string> read_result_text(const fs::path& file, const Blob& wh
   return checksum.blob().hash == text_hash ? std::optional(std::move(text)) : std::nullopt;
 }
 
-Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder) {
+Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder, const Filler& filler) {
   ResultReader reader(folder);
   read_chunks(file, [&](std::string_view bytes) { reader.append(bytes); });
-  return reader.publish();
+  return reader.publish(filler);
 }
 
 }  // namespace troth::keeper

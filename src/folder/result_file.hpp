@@ -1,20 +1,28 @@
-// A job's result as one file: a line of JSON, then the text, then each of its files.
+// A job's result has a *head*, which is one file: a line of JSON, then the text, then each of its files.
 //
 //   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...],
 //    "inputs": INPUTS}
 //
 // launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack.
+//
+// For a small result that is all. In a large one, each domain writes the pieces that it has to a *segment*,
+// which is an annex. The head then has format 2, "segments": [BLOB, ...], and its attempt's "token", which
+// the segments' first lines repeat. It has only the first "bytes" of each file, whose entry also counts its
+// "extents". A table of all those follows the files.
 #pragma once
 
 #include <deque>
 
 #include "folder/job_inputs.hpp"
+#include "folder/segments.hpp"
 
 namespace troth::keeper {
 
+// The first line of each segment that the attempt writes.
+[[nodiscard]] std::string segment_line(const Order& order);
+
 // `done` is the node's message, whose files are in `folder`. Throws if one is not as the message says.
-void pack_result(const std::string& job, const std::string& life, const Json& inputs, const Json& done,
-                 const fs::path& folder, const Sink& sink);
+void pack_result(const Order& order, const Json& done, const fs::path& folder, const Sink& sink);
 
 struct Unpacked {
   std::string text;
@@ -33,12 +41,13 @@ class ResultReader {
   // Throws nothing, since the bytes may yet turn out to be damaged. publish() throws what went wrong.
   void append(std::string_view bytes);
   // Requires: the bytes have passed their checksum.
-  [[nodiscard]] Unpacked publish();
+  [[nodiscard]] Unpacked publish(const Filler& filler);
 
  private:
   void read_header();
   void close_file();
   void next_file();
+  void fill_from_segments(const Filler& filler) const;
 
   std::optional<fs::path> folder_;
   std::string line_;
@@ -46,6 +55,9 @@ class ResultReader {
   std::vector<std::uint64_t> sizes_;  // of result_.files
   std::deque<Draft> drafts_;          // of those that have begun; none while the text arrives
   std::uint64_t left_ = 0;            // of the text or the last draft
+  std::vector<Blob> segments_;
+  std::vector<std::uint64_t> extent_counts_;  // of result_.files
+  std::string table_;
   Unpacked result_;
   std::exception_ptr failure_;
 };
@@ -56,6 +68,7 @@ class ResultReader {
                                                           const std::string& text_hash);
 
 // Writes the result's files into `folder`, if one is given. The file must have passed its checksum.
-Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder);
+Unpacked unpack_result(const fs::path& file, const std::optional<fs::path>& folder,
+                       const Filler& filler = {});
 
 }  // namespace troth::keeper

@@ -13,7 +13,26 @@ bool is_key(const std::string& text) {
   return !text.empty() && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
 }
 
+// A segment belongs to the result of its attempt, and any other annex to its life.
+void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life) {
+  std::map<std::string, KeptFile> by_hash;
+  for (const StrayCopy* const copy : of_life) {
+    const Stray& stray = copy->stray;
+    if (stray.token.empty() ? copy->life_is_listed : stray.token != entry.token) continue;
+    KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
+    annex.copies.push_back({copy->machine, 0, stray.path});
+  }
+  for (auto& [hash, annex] : by_hash) entry.annexes.push_back(std::move(annex));
+}
+
 }  // namespace
+
+// A copy that is made again has no provisional mark, so nothing that is unconfirmed gets one.
+std::vector<KeptFile> SetAside::kept_files() const {
+  std::vector<KeptFile> files = state == "unconfirmed" && !token.empty() ? std::vector<KeptFile>() : annexes;
+  if (state == "done") files.push_back({{result_blob}, copies});
+  return files;
+}
 
 JobName::JobName(const std::string& text) : id(text.substr(0, text.find('@'))) {
   if (id.size() == text.size()) return;
@@ -28,7 +47,11 @@ std::string name_result(const std::string& id, const std::string& life, const st
 std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
   // By id and life, and then by the result's hash, or "" for the other files.
   std::map<std::pair<std::string, std::string>, std::map<std::string, SetAside>> lives;
-  for (const auto& [machine, stray, life_is_done] : strays) {
+  std::map<std::string, std::vector<const StrayCopy*>> annexes;  // by life
+  for (const StrayCopy& copy : strays) {
+    const auto& [machine, stray, life_is_done, life_is_listed] = copy;
+    if (stray.is_annex) annexes[stray.life].push_back(&copy);
+    if (stray.is_annex && life_is_listed) continue;
     const Blob result = stray.is_result ? stray.blob : Blob();
     SetAside& entry = lives[{stray.job, stray.life}][result.hash];
     if (entry.copies.empty()) {
@@ -36,6 +59,7 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
                stray.is_result ? "unconfirmed" : "unfinished", result};
     }
     if (stray.is_result && !stray.is_provisional) entry.state = "done";
+    if (stray.is_result && entry.token.empty()) entry.token = stray.token;
     entry.copies.push_back({machine, 0, stray.path});
   }
   std::vector<SetAside> entries;
@@ -43,6 +67,7 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
     if (own.size() > 1) own.erase("");
     for (auto& [hash, entry] : own) {
       if (own.size() > 1) entry.name = name_result(entry.id, "", hash);
+      claim_annexes(entry, annexes[entry.life]);
       entries.push_back(std::move(entry));
     }
   }
@@ -57,9 +82,11 @@ Names names_of(const std::vector<SetAside>& entries) {
 
 Names only_on(const Names& machines, std::vector<SetAside> entries) {
   const auto is_elsewhere = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) == 0; };
-  std::erase_if(entries, [&](const SetAside& entry) {
-    return entry.state != "done" || std::ranges::any_of(entry.copies, is_elsewhere);
-  });
+  const auto is_stranded = [&](const KeptFile& file) {
+    return std::ranges::none_of(file.copies, is_elsewhere);
+  };
+  std::erase_if(entries,
+                [&](const SetAside& entry) { return std::ranges::none_of(entry.kept_files(), is_stranded); });
   return names_of(entries);
 }
 
@@ -73,6 +100,7 @@ Json summarize(const SetAside& entry) {
                {"result_copies", entry.copies},
                {"note", "it is set aside, so its figures are not known"}};
   for (const char* key : {"seconds", "tasks", "cores", "attempts"}) summary[key] = 0;
+  if (!entry.token.empty()) summary["result_segments"] = list_segments(entry.annexes);
   return summary;
 }
 

@@ -17,8 +17,13 @@ struct SetAside {
   std::string state;
   Blob result_blob;
   std::vector<Copy> copies;
+  std::string token;  // of its result's segments
+  std::vector<KeptFile> annexes;
+
+  // Those that must have two copies.
+  [[nodiscard]] std::vector<KeptFile> kept_files() const;
 };
-TROTH_JSON(SetAside, name, id, life, state, result_blob, copies)
+TROTH_JSON(SetAside, name, id, life, state, result_blob, copies, annexes)
 
 // As a user gives it.
 struct JobName {
@@ -36,12 +41,14 @@ struct StrayCopy {
   std::string machine;
   Stray stray;
   bool life_is_done = false;  // with another result
+  bool life_is_listed = false;
 };
-// One entry for each result, and for each life that has none.
+// One entry for each result, and for each life that has none. An annex of a life that the catalog lists
+// counts only as part of a result.
 [[nodiscard]] std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays);
 
 [[nodiscard]] Names names_of(const std::vector<SetAside>& entries);
-// Those of the done results that no other machine has.
+// Those with a kept file that no other machine has.
 [[nodiscard]] Names only_on(const Names& machines, std::vector<SetAside> entries);
 
 // In the form of a done job's. Requires: it has a result.

@@ -48,6 +48,8 @@
 //                The files are in result_dir and are not synced; file_names.hpp has the form of a name.
 //                A blob is the {hash, bytes} of what was written to one. `tasks` counts the finished run,
 //                of which `restored_tasks` had been run before the checkpoint that this attempt began from.
+//                For a result in segments it also has `spread`: {segments: [{hash, bytes, machine}], table:
+//                {path, blob}, extents: [a count for each file]}. The table has the Extents of extent.hpp.
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
 //   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin
@@ -133,6 +135,7 @@ struct Launch {
   std::map<std::string, std::string> inputs;              // name at submission to local path
   std::map<std::string, InputChecksums> input_checksums;  // by local path
   std::string result_dir;
+  std::string segment_line;  // with which a segment begins; "" if the result must be whole
   // Has a pipe for each node. The first of a domain has its own as stdout and stderr, and the others open
   // theirs.
   std::string log_dir;
@@ -144,8 +147,8 @@ struct Launch {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, crowded, inputs, input_checksums,
-                                                result_dir, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                is_trunk, bundles)
+                                                result_dir, segment_line, log_dir, trace_bytes,
+                                                checkpoint_dir, restore, is_trunk, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

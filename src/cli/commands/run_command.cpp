@@ -198,6 +198,7 @@ void add_run_command(CLI::App& app) {
           ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   add_job_options(command, options->job);
   options->job.has_callers_environment = true;
+  options->job.whole_result = true;
   resume->excludes("--no-checkpoints");
   command.callback([options] { throw Exit{run(*options)}; });
 }

@@ -30,9 +30,9 @@ Json refusal(const std::string& why) { return {{"refused", why}}; }
 
 Json unended(const std::string& id) { return refusal("job " + id + " has not ended; cancel it first"); }
 
-std::set<std::string> kept_names_of(const JobRecord& job) {
+std::set<std::string> kept_names_of(const JobRecord& job, const KeptFile& file) {
   std::set<std::string> names;
-  for (const Blob& blob : kept_blobs(job)) names.insert(kept_name(job.submission.id, blob));
+  for (const Blob& blob : file.blobs) names.insert(kept_name(job.submission.id, blob));
   return names;
 }
 
@@ -97,9 +97,11 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   // The catalog is about to be replaced, so a copy counts only if its machine has just read it.
   std::map<std::string, std::set<std::string>> sound;
   for (const JobRecord& job : stored.jobs) {
-    if (std::ranges::none_of(job.copies, goes)) continue;
-    for (const Copy& copy : job.copies) {
-      if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job));
+    for (const KeptFile& file : kept_files(job)) {
+      if (std::ranges::none_of(file.copies, goes)) continue;
+      for (const Copy& copy : file.copies) {
+        if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job, file));
+      }
     }
   }
   for (auto& [machine, names] : sound) {
@@ -117,11 +119,13 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   }
   Names stranded;
   for (const JobRecord& job : stored.jobs) {
-    const auto stays = [&](const Copy& copy) {
-      return !goes(copy) && std::ranges::includes(sound[copy.machine], kept_names_of(job));
+    const auto is_stranded = [&](const KeptFile& file) {
+      const auto stays = [&](const Copy& copy) {
+        return !goes(copy) && std::ranges::includes(sound[copy.machine], kept_names_of(job, file));
+      };
+      return std::ranges::any_of(file.copies, goes) && std::ranges::none_of(file.copies, stays);
     };
-    if (std::ranges::any_of(job.copies, goes) && std::ranges::none_of(job.copies, stays))
-      stranded.push_back(job.submission.id);
+    if (std::ranges::any_of(kept_files(job), is_stranded)) stranded.push_back(job.submission.id);
   }
   return stranded.empty() ? "" : describe_stranded(stranded, machines);
 }
@@ -387,6 +391,7 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
       lives.push_back({{"job", entry->name},
                        {"life", is_whole ? entry->life : ""},
                        {"result", entry->result_blob.hash},
+                       {"token", entry->token},
                        {"set_aside", true}});
       continue;
     }
@@ -551,6 +556,8 @@ void Coordinator::record_deletion(const std::string& id, const std::string& life
 
 // `request` is as list_lives() gave it.
 void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
+  if (const std::string token = request.value("token", ""); !token.empty())
+    deleted_.old_results.push_back(token);
   record_deletion(request.at("job"), request.at("life"), request.at("result"));
   ledger_.confirm([this, reply] {
     repairer_.note_unwanted();

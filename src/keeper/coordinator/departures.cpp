@@ -155,16 +155,17 @@ void Departures::find_needs(Needs& needs) const {
     for (const std::string& machine : each.second->machines_in_use())
       note(machine, [&] { return each.second->need_of_work(machine); });
   }
-  for (const auto& each : jobs_) {
-    const std::vector<Copy>& copies = each.second->record().copies;
-    if (!is_short(copies)) continue;
-    for (const Copy& copy : copies)
-      note(copy.machine, [&] { return each.second->need_of_files(copy.machine); });
-  }
+  const auto note_short = [&](const std::vector<KeptFile>& files, const auto& describe) {
+    for (const KeptFile& file : files) {
+      if (!is_short(file.copies)) continue;
+      for (const Copy& copy : file.copies) note(copy.machine, [&] { return describe(copy.machine); });
+    }
+  };
+  for (const auto& [id, job] : jobs_)
+    note_short(job->kept_files(), std::bind_front(&Job::need_of_files, job.get()));
   for (const SetAside& entry : repairer_.set_aside("")) {
-    if (entry.state != "done" || !is_short(entry.copies)) continue;
-    for (const Copy& copy : entry.copies)
-      note(copy.machine, [&] { return entry.name + ", which is set aside, must be copied"; });
+    note_short(entry.kept_files(),
+               [&](const std::string&) { return entry.name + ", which is set aside, must be copied"; });
   }
 }
 

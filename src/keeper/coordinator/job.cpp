@@ -23,6 +23,10 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
                      submission.command.front());
 }
 
+bool is_on(const std::string& machine, const KeptFile& file) {
+  return std::ranges::count(file.copies, machine, &Copy::machine) > 0;
+}
+
 constexpr Duration sighting_patience = 15s;
 constexpr Duration tally_period =
     30s;  // of what a job has spent, a crash of the whole cluster loses this much
@@ -55,10 +59,10 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       placement_(record_.submission.machines, record_.submission.checkpoints, now(),
                  record_.submission.least_machines) {
   const std::string& id = record_.submission.id;
-  if (record_.state == "done")
-    result_.emplace(leadership,
-                    BlobReplicator::Charge{
-                        id, record_.life, {record_.result}, true, record_.copies, {}, record_.lacking});
+  if (record_.state == "done") {
+    result_ = std::make_unique<KeptFiles>(leadership, id, record_.life);
+    for (const KeptFile& file : keeper::kept_files(record_)) result_->add(file, {}, true);
+  }
   if (ended()) {
     pack_report();
     return;
@@ -186,36 +190,50 @@ void Job::guard_inputs() {
   }
 }
 
-void Job::keep_result(const Blob& result, Names machines) {
+void Job::keep_result(const Blob& result, const std::vector<Blob>& segments) {
   if (!resumes_finishing_) record_.result_figures = nullptr;
   record_.result = result;
-  result_.emplace(leadership_, BlobReplicator::Charge{.job = record_.submission.id,
-                                                      .life = record_.life,
-                                                      .blobs = {result},
-                                                      .is_result = true,
-                                                      .hints = std::move(machines),
-                                                      .recorded = false});
+  record_.segments.clear();
+  result_ = std::make_unique<KeptFiles>(leadership_, record_.submission.id, record_.life);
+  result_->add({{result}}, {}, false);
+  for (const Blob& segment : segments)
+    result_->add(record_.segments.emplace_back(KeptFile{{segment}}), {}, false);
+}
+
+void Job::look_where_sighted(const Sighting& sighting) {
+  for (const std::string& machine : sighting.machines) result_->at(record_.result.hash).hint(machine);
+  for (const auto& [hash, machines] : sighting.annexes) {
+    if (!result_->contains(hash)) continue;
+    for (const std::string& machine : machines) result_->at(hash).hint(machine);
+  }
+  result_->advance();
+}
+
+// Requires: the result is secure.
+void Job::end_with_result(Json figures) {
+  record_.figures = std::move(figures);
+  record_.copies = result_->at(record_.result.hash).copies();
+  for (KeptFile& segment : record_.segments) result_->update(segment);
+  end("done", "");
 }
 
 void Job::resume_finishing() {
   const Sighting sighting = leadership_.sight_result(record_.life, record_.result.hash);
-  if (!result_ && sighting.result.blob.hash == record_.result.hash) keep_result(record_.result, {});
+  if (!result_ && sighting.result.blob.hash == record_.result.hash)
+    keep_result(record_.result, sighting.result.segments);
   if (!result_) {
     const bool all_answered = sighting.all_answered && leadership_.roster.any_suspect().empty();
     resumes_finishing_ = !all_answered && now() < looks_until_;
     waiting_ = resumes_finishing_ ? "looking for its result" : "";
     return;
   }
-  for (const std::string& machine : sighting.machines) result_->hint(machine);
-  result_->advance();
+  look_where_sighted(sighting);
   waiting_ = result_->problem().empty() ? "" : "the result needs two copies: " + result_->problem();
   if (result_->out_of_reach()) {
     resumes_finishing_ = false;
     result_.reset();
   } else if (result_->secure()) {
-    record_.figures = record_.result_figures;
-    record_.copies = result_->copies();
-    end("done", "");
+    end_with_result(record_.result_figures);
   }
 }
 
@@ -226,22 +244,20 @@ bool Job::seeks_result() {
   const Sighting sighting = leadership_.sight_result(record_.life, "");
   // Once it is wanted, machines no longer report it.
   if (!sighting.machines.empty() &&
-      (!result_ || (!result_->lost_hash().empty() && record_.result.hash != sighting.result.blob.hash))) {
-    keep_result(sighting.result.blob, sighting.machines);
+      (!result_ || (result_->is_lost() && record_.result.hash != sighting.result.blob.hash))) {
+    keep_result(sighting.result.blob, sighting.result.segments);
     found_files_ = sighting.result.result_files;
   }
   if (result_) {
-    for (const std::string& machine : sighting.machines) result_->hint(machine);
-    result_->advance();
+    look_where_sighted(sighting);
     if (result_->secure()) {
-      record_.figures = spent_figures();
-      record_.figures["result_files"] = found_files_;
-      record_.copies = result_->copies();
-      end("done", "");
+      Json figures = spent_figures();
+      figures["result_files"] = found_files_;
+      end_with_result(std::move(figures));
       return true;
     }
     waiting_ = "its result has been found, and needs two copies";
-    if (result_->lost_hash().empty()) return true;
+    if (!result_->is_lost()) return true;
   }
   waiting_ = "its program or an input is gone, but a machine that has not answered may have its result";
   return !sighting.all_answered || placement_.misses_sound_machine(leadership_.roster.fleet(), now());
@@ -262,7 +278,8 @@ void Job::repair() {
   if (is_dormant()) return guard_inputs();
   if (!result_ || !ended() || deleting_) return;
   result_->advance();
-  record_copies(*result_);
+  record_copies(result_->at(record_.result.hash));
+  if (std::ranges::count_if(record_.segments, std::bind_front(&KeptFiles::update, result_.get())) > 0) save();
 }
 
 // A machine whose program or input was damaged may have spoilt the result, so none may be left unheard.
@@ -307,10 +324,8 @@ void Job::finish() {
       source != nullptr && source->state == "down" && !source->fault().empty() && !result_->secure();
   if (result_->out_of_reach() || stranded) return stop("the result was lost before it had been copied");
   if (!result_->secure()) return;
-  record_.figures = final_figures();
-  record_.copies = result_->copies();
   bench(placement_.faults().note_progress());
-  end("done", "");
+  end_with_result(final_figures());
 }
 
 Json Job::final_figures() const {
@@ -351,6 +366,7 @@ void Job::end(const std::string& state, const std::string& error) {
       record_.figures["discarded_result"] = record_.result.hash;
     record_.copies.clear();
     record_.result = {};
+    record_.segments.clear();
   } else if (current_) {
     // Clients see it as running for a moment longer.
     note_spent(current_->tally);
@@ -378,23 +394,48 @@ void Job::end(const std::string& state, const std::string& error) {
 
 double Job::seconds() const { return std::chrono::duration<double>(now() - submitted_at_).count(); }
 
+std::vector<KeptFiles*> Job::kept_sets() const {
+  std::vector<KeptFiles*> sets;
+  if (result_) sets.push_back(result_.get());
+  return sets;
+}
+
+std::vector<KeptFile> Job::kept_files() const { return keeper::kept_files(saved_); }
+
+bool Job::keeps(const std::string& hash) const {
+  return std::ranges::any_of(kept_files(), [&](const KeptFile& file) {
+    return std::ranges::count(file.blobs, hash, &Blob::hash) > 0;
+  });
+}
+
+bool Job::repairing() const {
+  return (inputs_ && inputs_->busy()) || std::ranges::any_of(kept_sets(), &KeptFiles::busy);
+}
+
 void Job::list_kept(const std::string& machine, Names& names) const {
   if (inputs_) inputs_->list_kept(machine, names);
-  if (result_) result_->list_kept(machine, names);
+  for (const KeptFiles* const files : kept_sets()) files->list_kept(machine, names);
   // The catalog must never name a copy that has been released.
-  if (std::ranges::count(saved_.copies, machine, &Copy::machine) == 0) return;
-  for (const Blob& blob : kept_blobs(saved_)) names.push_back(kept_name(saved_.submission.id, blob));
+  for (const KeptFile& file : kept_files()) {
+    if (!is_on(machine, file)) continue;
+    for (const Blob& blob : file.blobs) names.push_back(kept_name(saved_.submission.id, blob));
+  }
 }
 
 std::optional<bool> Job::survives_without(const Names& lost) {
-  std::optional<BlobReplicator>& files = has_ended(record_.state) ? result_ : inputs_;
-  return !accepted_ || deleting_ || !files ? true : files->survives_without(lost);
+  if (!accepted_ || deleting_) return true;
+  std::optional<bool> all = has_ended(record_.state) ? true : inputs_->survives_without(lost);
+  for (KeptFiles* const files : kept_sets()) {
+    // A result that is yet to be recorded can be made again.
+    if (files != result_.get() || has_ended(record_.state))
+      all = std::min(all, files->survives_without(lost));
+  }
+  return all;
 }
 
 std::string Job::need_of_files(const std::string& machine) const {
-  if (std::ranges::count(saved_.copies, machine, &Copy::machine) == 0) return "";
-  const std::optional<BlobReplicator>& files = ended() ? result_ : inputs_;
-  const std::string problem = files ? files->problem() : "";
+  if (std::ranges::none_of(kept_files(), std::bind_front(is_on, machine))) return "";
+  const std::string problem = !ended() ? inputs_->problem() : result_ ? result_->problem() : "";
   return fmt::format("the {} of job {} must be copied{}", ended() ? "result" : "inputs",
                      record_.submission.id, problem.empty() ? "" : ": " + problem);
 }
@@ -425,6 +466,7 @@ Json Job::summary() const {
   if (saved_.state == "done") {
     summary["result_copies"] = saved_.copies;
     summary["result_blob"] = saved_.result;
+    if (!saved_.segments.empty()) summary["result_segments"] = list_segments(saved_.segments);
     if (!result_->problem().empty()) summary["note"] = "the result lacks a copy: " + result_->problem();
   }
   if (ended()) return summary;

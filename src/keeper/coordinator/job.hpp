@@ -11,11 +11,11 @@
 //    until the catalog has the job as done, and clients hear of that after the holders.
 #pragma once
 
-#include "keeper/coordinator/blob_replicator.hpp"
 #include "keeper/coordinator/final_cut.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_crew.hpp"
 #include "keeper/coordinator/job_progress.hpp"
+#include "keeper/coordinator/kept_files.hpp"
 #include "keeper/coordinator/part_mover.hpp"
 
 namespace troth::keeper {
@@ -74,9 +74,10 @@ class Job {
   // Returns false if it is too soon, or has begun already. Nothing is written to the record afterwards.
   [[nodiscard]] bool begin_deletion() { return ended() && writes_ == 0 && !std::exchange(deleting_, true); }
   [[nodiscard]] bool is_being_deleted() const { return deleting_; }
-  [[nodiscard]] bool repairing() const {
-    return (result_ && result_->busy()) || (inputs_ && inputs_->busy());
-  }
+  [[nodiscard]] bool repairing() const;
+  // As the catalog has them.
+  [[nodiscard]] std::vector<KeptFile> kept_files() const;
+  [[nodiscard]] bool keeps(const std::string& hash) const;
   // Why the job cannot do without the machine's files yet, or without its work; or "".
   [[nodiscard]] std::string need_of_files(const std::string& machine) const;
   [[nodiscard]] std::string need_of_work(const std::string& machine) const;
@@ -95,8 +96,11 @@ class Job {
   void save(Action then = {});
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
+  [[nodiscard]] std::vector<KeptFiles*> kept_sets() const;
   void guard_inputs();
-  void keep_result(const Blob& result, Names machines);
+  void keep_result(const Blob& result, const std::vector<Blob>& segments);
+  void look_where_sighted(const Sighting& sighting);
+  void end_with_result(Json figures);
   void resume_finishing();
   [[nodiscard]] bool seeks_result();
   [[nodiscard]] Json final_figures() const;
@@ -201,7 +205,7 @@ class Job {
   Instant submitted_at_;
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;
-  std::optional<BlobReplicator> result_;
+  std::unique_ptr<KeptFiles> result_;      // its head and segments
   std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
   std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
   std::uint64_t sheltered_version_ = 0;    // of the roster

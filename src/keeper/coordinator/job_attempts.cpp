@@ -122,7 +122,12 @@ void Job::drive() {
   current_->signal.finishing = true;
   current_->figures = root.figures;
   publish(signal_prefix, current_->signal);
-  keep_result(root.result, {run.order().machines.front()});
+  std::vector<Blob> segments;
+  segments.reserve(root.segments.size());
+  for (const auto& [segment, writer] : root.segments) segments.push_back(segment);
+  keep_result(root.result, segments);
+  result_->at(root.result.hash).hint(run.order().machines.front());
+  for (const auto& [segment, writer] : root.segments) result_->at(segment.hash).hint(writer);
   finish();
 }
 

@@ -14,6 +14,7 @@ struct Sighting {
   Stray result;
   Names machines;  // that are up and have it
   bool all_answered = true;
+  std::map<std::string, Names> annexes;  // the same machines for each of that life's, by hash
 };
 
 struct Leadership {

@@ -147,6 +147,11 @@ const Job* Repairer::job_of(const Stray& stray) const {
 bool Repairer::is_spent(const Stray& stray) const {
   const std::string& hash = stray.blob.hash;
   const auto found = jobs_.find(stray.job);
+  if (stray.is_annex) {
+    const Job* const job = job_of(stray);
+    return (!stray.token.empty() && std::ranges::count(deleted_.old_results, stray.token) > 0) ||
+           (job != nullptr && job->keeps(hash));
+  }
   if (stray.is_result) {
     return std::ranges::count(deleted_.old_results, hash) > 0 ||
            (found != jobs_.end() && found->second->ended() && found->second->record().result.hash == hash);
@@ -204,6 +209,7 @@ bool Repairer::is_canvassing() {
 
 bool Repairer::is_set_aside(const Stray& stray) const {
   if (is_spent(stray) || (!stray.life.empty() && deleted_.lives.contains(stray.life))) return false;
+  if (stray.is_annex) return true;
   if (const Job* const job = job_of(stray)) return stray.is_result && !stray.is_provisional && job->ended();
   return stray.is_result || (!stray.life.empty() && !is_early(stray.life));
 }
@@ -216,7 +222,7 @@ std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
     for (const Stray& stray : *strays) {
       if ((!id.empty() && stray.job != id) || !is_set_aside(stray)) continue;
       const Job* const job = job_of(stray);
-      found.push_back({name, stray, job != nullptr && job->record().state == "done"});
+      found.push_back({name, stray, job != nullptr && job->record().state == "done", job != nullptr});
     }
   }
   return group_strays(found);
@@ -231,8 +237,12 @@ Sighting Repairer::sight_result(const std::string& life, const std::string& hash
     for (const Stray& stray : *strays) {
       if (stray.is_result && stray.life == life && (hash.empty() || stray.blob.hash == hash))
         found.emplace_back(name, stray);
+      if (stray.is_annex && stray.life == life) sighting.annexes[stray.blob.hash].push_back(name);
     }
   }
+  const auto is_sighted = [&](const Blob& segment) { return sighting.annexes.contains(segment.hash); };
+  std::erase_if(found,
+                [&](const auto& each) { return !std::ranges::all_of(each.second.segments, is_sighted); });
   if (found.empty()) return sighting;
   const Stray& best = std::ranges::min_element(found, {}, [](const auto& each) {
                         return each.second.is_provisional;

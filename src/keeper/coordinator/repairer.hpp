@@ -32,6 +32,7 @@ class Repairer {
   // Runs `then` once the holders of such a job's result have been told, or have failed to answer.
   void tell_holders(const Job& job, Action then);
   // Each attempt may have left a result. With "" for `hash`, one that has had both copies is preferred.
+  // None counts unless all its segments are seen too.
   [[nodiscard]] Sighting sight_result(const std::string& life, const std::string& hash) const;
   // As machines last answered, for that id or with "" for all.
   [[nodiscard]] std::vector<SetAside> set_aside(const std::string& id) const;

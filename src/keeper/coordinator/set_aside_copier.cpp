@@ -10,23 +10,25 @@ constexpr std::ptrdiff_t max_set_aside_repairs = 4;
 
 }  // namespace
 
-bool SetAsideCopier::lacks_a_copy(const SetAside& entry) const {
+bool SetAsideCopier::lacks_a_copy(const KeptFile& file) const {
   const Roster& roster = leadership_.roster;
   std::set<std::string> holders;
-  for (const Copy& copy : entry.copies) {
+  for (const Copy& copy : file.copies) {
     if (roster.is_up(copy.machine) && !roster.is_leaving(copy.machine)) holders.insert(copy.machine);
   }
-  return entry.state == "done" && holders.size() < 2 && roster.count_up() > 1;
+  return holders.size() < 2 && roster.count_up() > 1;
 }
 
 void SetAsideCopier::take(const std::vector<SetAside>& entries) {
   std::map<std::string, Repair> repairs;
   for (const SetAside& entry : entries) {
-    if (!lacks_a_copy(entry)) continue;
-    const std::string name = kept_name(entry.id, entry.result_blob);
-    if (repairs.insert(repairs_.extract(name)).inserted) continue;
-    repairs[name].replicator = std::make_unique<BlobReplicator>(
-        leadership_, BlobReplicator::Charge{entry.id, entry.life, {entry.result_blob}, true, entry.copies});
+    for (const KeptFile& file : entry.kept_files()) {
+      if (!lacks_a_copy(file)) continue;
+      const std::string name = kept_name(entry.id, file.blobs.front());
+      if (repairs.insert(repairs_.extract(name)).inserted || repairs.contains(name)) continue;
+      repairs[name].replicator = std::make_unique<BlobReplicator>(
+          leadership_, BlobReplicator::Charge{entry.id, entry.life, file.blobs, true, file.copies});
+    }
   }
   repairs_ = std::move(repairs);
 }

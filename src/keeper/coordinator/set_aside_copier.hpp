@@ -22,7 +22,7 @@ class SetAsideCopier {
     bool was_secure = false;
   };
 
-  [[nodiscard]] bool lacks_a_copy(const SetAside& entry) const;
+  [[nodiscard]] bool lacks_a_copy(const KeptFile& file) const;
 
   Leadership& leadership_;
   std::map<std::string, Repair> repairs_;  // by the kept file's name

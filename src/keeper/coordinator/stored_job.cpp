@@ -27,6 +27,12 @@ std::vector<Blob> kept_blobs(const JobRecord& record) {
   return blobs;
 }
 
+std::vector<KeptFile> kept_files(const JobRecord& record) {
+  std::vector<KeptFile> files{{kept_blobs(record), record.copies, record.lacking}};
+  if (record.state == "done") files.insert(files.end(), record.segments.begin(), record.segments.end());
+  return files;
+}
+
 StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
   std::map<std::string, std::string_view> pieces;
   for (const catalog::Record& record : records) {

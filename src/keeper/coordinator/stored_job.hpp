@@ -9,6 +9,8 @@ namespace troth::keeper {
 
 // What its `copies` hold: the result once it has ended, and until then the program and inputs.
 [[nodiscard]] std::vector<Blob> kept_blobs(const JobRecord& record);
+// Those, and the segments of a done job.
+[[nodiscard]] std::vector<KeptFile> kept_files(const JobRecord& record);
 
 struct StoredJobs {
   std::vector<JobRecord> jobs;  // one that an earlier version wrote has no life

@@ -367,6 +367,10 @@ void Attempt::accuse(const std::string& other, Duration silence) {
 
 void Attempt::on_done(const Json& message) {
   done_ = true;
+  if (const Json spread = message.value("spread", Json()); !spread.is_null()) {
+    for (const Json& segment : spread.at("segments"))
+      share_.segments.emplace_back(segment, segment.at("machine"));
+  }
   const auto then = lifetime_.bind([this](const Blob& result, const Json& figures, const std::string& error) {
     if (!error.empty()) {
       done_ = false;
@@ -376,18 +380,17 @@ void Attempt::on_done(const Json& message) {
     share_.figures = figures;
     events_.on_share();
   });
-  in_background([&machine = machine_, job = order_.submission.id, life = order_.life, prepared = prepared_,
-                 inputs = list_inputs(order_.submission), message, then] {
+  in_background([&machine = machine_, order = order_, prepared = prepared_, message, then] {
     try {
       const fs::path folder = prepared->folder / "result";
       Json figures = message;
-      for (const char* key : {"type", "text_file", "text_blob", "files"}) figures.erase(key);
+      for (const char* key : {"type", "text_file", "text_blob", "files", "spread"}) figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();
       if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
       if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
       figures["result_files"] = message.value("files", Json::array()).size();
       const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, inputs, message, folder, sink); });
+          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, sink); });
       then(result, figures, "");
     } catch (const std::exception& error) {
       then(Blob{}, Json(), std::string(error.what()));
@@ -440,7 +443,11 @@ void Attempt::report(Verdict verdict) {
 std::function<Verdict()> Attempt::auditor(Occasion occasion) const {
   return [&machine = machine_, submission = order_.submission, prepared = prepared_, occasion] {
     if (prepared && prepared->output && occasion != Occasion::checkpoint) prepared->output->flush();
-    return prepared ? audit_files(machine, submission, *prepared, occasion) : Verdict{};
+    if (!prepared) return Verdict{};
+    Verdict verdict = audit_files(machine, submission, *prepared, occasion);
+    return occasion == Occasion::result && verdict.trouble == Trouble::none
+               ? take_segments(machine, *prepared)
+               : verdict;
   };
 }
 

@@ -10,6 +10,7 @@
 #include "control/job_environment.hpp"
 #include "control/process.hpp"
 #include "folder/log_folder.hpp"
+#include "folder/result_file.hpp"
 
 namespace troth::keeper {
 
@@ -161,6 +162,18 @@ Verdict audit_files(Machine& machine, const Submission& submission, const Prepar
   }
 }
 
+Verdict take_segments(Machine& machine, const Prepared& prepared) {
+  try {
+    for (const fs::path& file : read_folder(prepared.folder / "result")) {
+      if (const std::string name = file.filename(); name.starts_with(launch::segment_prefix))
+        machine.blobs.adopt(file, name.substr(launch::segment_prefix.size()));
+    }
+    return {};
+  } catch (const std::exception& error) {
+    return {Trouble::unfit, fmt::format("cannot store the result: {}", error.what())};
+  }
+}
+
 std::vector<DomainSlot> slots_in(const Layout& layout, const Machine& machine) {
   std::vector<DomainSlot> slots;
   std::uint32_t node = 0;
@@ -191,6 +204,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .inputs = prepared_->inputs,
       .input_checksums = prepared_->input_checksums,
       .result_dir = prepared_->folder / "result",
+      .segment_line = submission_.whole_result ? "" : segment_line(order),
       .log_dir = prepared_->folder / "output",
       .trace_bytes = prepared_->trace_bytes,
       .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",

@@ -37,6 +37,9 @@ enum class Occasion { checkpoint, result, failure };
 [[nodiscard]] Verdict audit_files(Machine& machine, const Submission& submission, const Prepared& prepared,
                                   Occasion occasion);
 
+// Moves the segments that the nodes have written into the cache. Gives Trouble::unfit if that fails.
+[[nodiscard]] Verdict take_segments(Machine& machine, const Prepared& prepared);
+
 // One of this machine's domains.
 struct DomainSlot {
   std::uint32_t domain = 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "launch/extent.hpp"
 #include "launch/groups.hpp"
 #include "runtime/domain/bytes.hpp"
 #include "runtime/domain/cell.hpp"
@@ -52,6 +53,19 @@ struct Evictions {
   }
 };
 
+// A finished file with the pieces of the result that one domain wrote.
+struct Segment {
+  std::array<char, 32> hash{};
+  std::uint64_t bytes = 0;
+  std::uint64_t domain = 0;
+};
+
+struct Segments {
+  std::vector<Segment> each;
+  std::vector<launch::Extent> extents;       // of all the result's files, in order
+  std::vector<std::uint64_t> extent_counts;  // by file
+};
+
 struct Totals {
   std::uint64_t tasks = 0;
   std::uint64_t restored_tasks = 0;
@@ -69,6 +83,7 @@ struct Totals {
   std::vector<std::uint64_t> profile;  // see domain/profile.hpp
   RemoteOperations operations;
   Evictions evictions;
+  Segments segments{};
 };
 
 struct SavedPart {
@@ -109,6 +124,11 @@ class Host {
   virtual void expect_result(std::uint64_t /*bytes*/) {}
   virtual void begin_result(const report& /*result*/) {}
   virtual void append_to_result(const report& /*result*/, std::size_t /*file*/, Bytes /*piece*/) {}
+  // In any domain and in the background, if it takes_segments(): pieces go to its segment instead. The first
+  // returns their offset, and the second none if nothing was appended.
+  virtual std::uint64_t append_to_segment(Bytes /*bytes*/) { return 0; }
+  virtual std::optional<Segment> close_segment() { return std::nullopt; }
+  [[nodiscard]] virtual bool takes_segments() const { return false; }
   virtual void finished(const report& result, const Totals& totals) = 0;
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;

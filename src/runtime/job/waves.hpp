@@ -1,6 +1,8 @@
 // Asks every domain a question and adds up the answers, over a tree whose root is domain 0.
 #pragma once
 
+#include <bit>
+
 #include "runtime/job/opened_libraries.hpp"
 #include "runtime/promise/messenger.hpp"
 
@@ -21,6 +23,8 @@ enum class Inquiry : std::uint8_t {
   errors,
   // The pieces of a result: job/result_writer.hpp.
   sizes,
+  pieces,
+  segments,
   // A stall for memory: job/stall_breaker.hpp.
   demand,
   offer,
@@ -41,6 +45,19 @@ enum class Inquiry : std::uint8_t {
 };
 
 using Words = std::vector<std::uint64_t>;
+
+template <class Row>
+void add_row(Words& words, const Row& row) {
+  std::ranges::copy(std::bit_cast<std::array<std::uint64_t, sizeof row / sizeof(std::uint64_t)>>(row),
+                    std::back_inserter(words));
+}
+
+template <class Row>
+std::vector<Row> rows_in(const Words& words) {
+  std::vector<Row> rows;
+  for (ByteReader in(std::as_bytes(std::span(words))); !in.rest().empty();) rows.push_back(in.get<Row>());
+  return rows;
+}
 
 struct Answer {
   std::array<std::uint64_t, 8> sums{};

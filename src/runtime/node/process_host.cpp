@@ -228,6 +228,18 @@ void ProcessHost::append_to_result(const report& /*result*/, std::size_t file, B
   write_result([&] { files_.append(file, piece); });
 }
 
+std::uint64_t ProcessHost::append_to_segment(Bytes bytes) {
+  std::uint64_t offset = 0;
+  write_result([&] { offset = segment_.append(bytes); });
+  return offset;
+}
+
+std::optional<Segment> ProcessHost::close_segment() {
+  std::optional<Segment> segment;
+  write_result([&] { segment = segment_.close(); });
+  return segment;
+}
+
 void ProcessHost::finished(const report& result, const Totals& totals) {
   write_result([&] {
     if (has_keeper()) return tell_done(result, totals);
@@ -263,6 +275,7 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
         {"text_file", "text"},
         {"text_blob", files_.blob_of(files.size())},
         {"files", files},
+        {"spread", segment_.describe(totals.segments)},
         {"tasks", totals.tasks},
         {"restored_tasks", totals.restored_tasks},
         {"leaked_promises", totals.leaked_promises},

@@ -12,6 +12,7 @@
 #include "runtime/node/helper_threads.hpp"
 #include "runtime/node/lateness_probe.hpp"
 #include "runtime/node/result_files.hpp"
+#include "runtime/node/segment_file.hpp"
 #include "runtime/node/threads.hpp"
 #include "runtime/store/local_disk.hpp"
 
@@ -31,6 +32,9 @@ class ProcessHost final : public Host {
   void expect_result(std::uint64_t bytes) override;
   void begin_result(const report& result) override;
   void append_to_result(const report& result, std::size_t file, Bytes piece) override;
+  std::uint64_t append_to_segment(Bytes bytes) override;
+  std::optional<Segment> close_segment() override;
+  [[nodiscard]] bool takes_segments() const override { return !launch_.segment_line.empty(); }
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
@@ -81,8 +85,9 @@ class ProcessHost final : public Host {
   Domain& domain_;
   LibraryCensus* libraries_;
   Threads* threads_ = nullptr;
-  Inspector inspector_;  // the listener's
-  ResultFiles files_;    // the background's
+  Inspector inspector_;           // the listener's
+  ResultFiles files_;             // the background's
+  SegmentFile segment_{launch_};  // likewise
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;

@@ -103,11 +103,11 @@ void Directory::widen(Link& link) {
   make_findable(link);
 }
 
-std::optional<std::uint32_t> Directory::bytes_at_home(const Domain& domain, const Address& address) {
-  if (const Cell* const own = domain.made_and_houses(address) ? domain.cells.at(address.slot) : nullptr)
-    return own->value_bytes.load();
+Cell* Directory::cell_at_home(const Domain& domain, const Address& address) {
+  if (Cell* const own = domain.made_and_houses(address) ? domain.cells.at(address.slot) : nullptr)
+    return own->address == address ? own : nullptr;
   const LockedLink link = domain.links.index.find(address);
-  return link && !link.cell().away ? std::optional(link.cell().value_bytes.load()) : std::nullopt;
+  return link && !link.cell().away ? &link.cell() : nullptr;
 }
 
 void Directory::revive(Link& link) {

@@ -44,8 +44,8 @@ class Directory {
   LockedLink lock(Cell& cell);
   // Null unless the promise is in the index. It comes without a reference.
   LockedLink find(const Address& address) { return links_.index.find(address); }
-  // The size of a promise's value, if this is its home. Requires: some domain keeps a handle meanwhile.
-  static std::optional<std::uint32_t> bytes_at_home(const Domain& domain, const Address& address);
+  // A promise's cell, or null unless this is its home. Requires: some domain keeps a handle meanwhile.
+  static Cell* cell_at_home(const Domain& domain, const Address& address);
   // The home that has this window, with a reference; or null if the promise has been freed.
   Cell* retain_home(const Address& address, std::uint32_t window_slot) {
     return retain_in_slot(address, domain_.windows.cell_slot_at(window_slot));
