@@ -126,7 +126,13 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
 }
 
 void add_job_options(CLI::App& command, JobOptions& options) {
-  command.add_option("--input", options.inputs, "A file that tasks read with troth::input")
+  command
+      .add_option("--input", options.inputs,
+                  "A file that tasks read with troth::input, or NAME=@JOB/FILE for one of a result")
+      ->allow_extra_args(false);
+  command
+      .add_option("--shared-input", options.shared_inputs,
+                  "A file or folder that every machine sees, and reads in place")
       ->allow_extra_args(false);
   command
       .add_option("--env", options.environment, "NAME=VALUE for the program, or NAME to pass on this one's")

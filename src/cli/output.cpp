@@ -234,6 +234,9 @@ int print_outcome(const Json& job, bool as_json) {
       remark("copy on {}, node {}: {}\n", text_of(copy, "machine"), text_of(copy, "node"),
              text_of(copy, "path"));
     }
+    if (job.contains("out") && text_of(job["out"], "error").empty())
+      remark("its files are in {}, as {} sees it\n", text_of(job["out"], "folder"),
+             text_of(job["out"], "machine"));
     if (job.value("copies_share_file_system", false))
       remark("these copies are on one file system, and would be lost together\n");
   }
@@ -241,7 +244,9 @@ int print_outcome(const Json& job, bool as_json) {
     remark("troth: {} error(s) that no task read, such as:\n", unread);
     for (const Json& error : job["unread_errors"].at("first")) remark("  {}\n", one_line(error));
   }
-  return done ? 0 : 1;
+  const std::string unwritten = job.value("/out/error"_json_pointer, "");
+  if (!unwritten.empty()) remark("troth: {}\n", unwritten);
+  return done && unwritten.empty() ? 0 : 1;
 }
 
 }  // namespace troth::cli

@@ -10,8 +10,10 @@
 
 #include "cli/environment_choice.hpp"
 #include "cli/holders.hpp"
+#include "cli/launch/job_folder.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
+#include "cli/placed_inputs.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
 #include "folder/identity.hpp"
@@ -226,9 +228,18 @@ Parcel wrap(const JobOptions& options) {
   submission.program = add(program);
   submission.origins = keeper::origins_here(program);
 
-  Names inputs = inputs_among(options.command);
-  inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());
+  if (!options.out.empty()) {
+    require_writable(options.out);
+    submission.out = fs::absolute(options.out);
+  }
+  Names inputs = options.inputs;
+  submission.sources = take_sources(inputs);
+  submission.shared_inputs = shared_files(options.shared_inputs);
+  for (const std::string& name : submission.shared_inputs)
+    submission.inputs[name] = add(parcel.copies.emplace_back(pin_shared_file(name))->path());
+  std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
   for (const std::string& input : inputs) {
+    if (submission.sources.contains(input) || submission.inputs.contains(input)) continue;
     if (!fs::is_regular_file(input))
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
     if (fs::file_size(input) > max_input_bytes)
@@ -256,6 +267,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
+  for (const auto& [name, source] : submission.sources)
+    request["source_receipts"][source.job] = read_receipt(client.dir(), source.job);
   Json holder;             // of the files, if that is not the coordinator
   bool may_exist = false;  // the cluster may have taken the job
   for (Instant deadline = now() + patience;;) {

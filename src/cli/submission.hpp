@@ -9,6 +9,8 @@ namespace troth::cli {
 struct JobOptions {
   Names command;
   Names inputs;
+  Names shared_inputs;
+  fs::path out;       // for the machines to write to
   Names environment;  // NAME=VALUE or NAME
   Names keeper_variables;
   bool has_callers_environment = false;

@@ -14,6 +14,8 @@ std::string excess_of(const Submission& submission) {
   }
   for (const auto& [name, value] : submission.environment) bytes += name.size() + value.size() + 2;
   for (const auto& [name, blob] : submission.inputs) bytes += arguments.contains(name) ? 0 : name.size() + 1;
+  for (const auto& [name, source] : submission.sources)
+    bytes += name.size() + source.job.size() + source.file.size();
   return bytes > max_argument_bytes
              ? "a job's arguments, variables and input names may take up to 256 KiB; `troth run` records all "
                "of its caller's variables, except those given to --keeper-env"

@@ -119,6 +119,51 @@ Blob identify(const fs::path& path) {
   return checksum.blob();
 }
 
+Survey survey(const fs::path& path) {
+  constexpr std::uint64_t chunk_bytes = launch::InputChecksums::chunk_bytes;
+  Checksum whole;
+  launch::InputChecksums checksums;
+  XXH3_state_t chunk{};
+  read_chunks(path, [&](std::string_view bytes) {
+    whole.add(bytes);
+    while (!bytes.empty()) {
+      if (checksums.bytes % chunk_bytes == 0) {
+        XXH3_64bits_reset(&chunk);
+        checksums.chunks.emplace_back();
+      }
+      const std::size_t count = std::min(bytes.size(), chunk_bytes - checksums.bytes % chunk_bytes);
+      XXH3_64bits_update(&chunk, bytes.data(), count);
+      checksums.chunks.back() = XXH3_64bits_digest(&chunk);
+      checksums.bytes += count;
+      bytes.remove_prefix(count);
+    }
+  });
+  return {whole.blob(), std::move(checksums)};
+}
+
+std::optional<std::string> read_extents(const fs::path& path, std::span<const launch::Extent> extents) {
+  const Descriptor file(path, O_RDONLY);
+  std::size_t total = 0;
+  for (const launch::Extent& extent : extents) total += extent.bytes;
+  std::string bytes(total, '\0');
+  for (char* next = bytes.data(); const launch::Extent& extent : extents) {
+    for (std::size_t done = 0; done < extent.bytes;) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pread(file.get(), next + done, extent.bytes - done, static_cast<off_t>(extent.offset + done)));
+      if (count < 0) throw_errno("cannot read " + path.string());
+      if (count == 0) return std::nullopt;
+      done += static_cast<std::size_t>(count);
+    }
+    if (launch::InputChecksums::of({next, extent.bytes}) != extent.checksum) return std::nullopt;
+    next += extent.bytes;
+  }
+  return bytes;
+}
+
+void evict(const fs::path& path) {
+  ::posix_fadvise(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 std::optional<std::string> read_text(const fs::path& path) {
   try {
     return read_whole_file(path);

@@ -11,6 +11,7 @@
 
 #include "base/whole_file.hpp"
 #include "control/records.hpp"
+#include "launch/extent.hpp"
 
 namespace troth::keeper {
 
@@ -40,6 +41,18 @@ class Descriptor {
 };
 
 using Sink = std::function<void(std::string_view)>;
+
+// Plain structs, as they are stored and sent.
+template <class Row>
+[[nodiscard]] std::string_view table_of(std::span<const Row> rows) {
+  return {reinterpret_cast<const char*>(rows.data()), rows.size_bytes()};
+}
+template <class Row>
+[[nodiscard]] std::vector<Row> rows_of(std::string_view table) {
+  std::vector<Row> rows(table.size() / sizeof(Row));
+  table.copy(reinterpret_cast<char*>(rows.data()), rows.size() * sizeof(Row));
+  return rows;
+}
 
 // XXH3, 128 bits. It guards against accidents; whoever may send a file is trusted already.
 class Checksum {
@@ -88,6 +101,16 @@ void read_chunks(const fs::path& path, const Sink& sink);
 // The same, but gives the disk back the room of what it has read, where the file system can.
 void consume_chunks(const fs::path& path, const Sink& sink);
 [[nodiscard]] Blob identify(const fs::path& path);
+struct Survey {
+  Blob blob;
+  launch::InputChecksums checksums;
+};
+[[nodiscard]] Survey survey(const fs::path& path);
+// The bytes of those extents of the file, one after another. None unless all pass their checksums.
+[[nodiscard]] std::optional<std::string> read_extents(const fs::path& path,
+                                                      std::span<const launch::Extent> extents);
+// So that the next reading comes from the disk. The page cache would hide what has happened there.
+void evict(const fs::path& path);
 // None after any error.
 [[nodiscard]] std::optional<std::string> read_text(const fs::path& path);
 

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,13 @@ struct Member {
 TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, memory_bytes, founds_at,
            kernel, launched_on, one_disk, failure_domain)
 
+// A file of another job's result.
+struct Source {
+  std::string job;  // ID or ID@LIFE
+  std::string file;
+};
+TROTH_JSON(Source, job, file)
+
 struct Submission {
   std::string id;  // chosen by the client, so that a retry is the same job
   Names command;   // the program's name, then its arguments
@@ -71,10 +79,13 @@ struct Submission {
   std::int32_t priority = 0;
   std::uint32_t least_machines =
       0;                      // with 0 it first waits for all that it takes, and later makes do with any
-  bool whole_result = false;  // it has no segments, so that one folder can give it once the cluster has gone
+  bool whole_result = false;  // so that one folder can give it once the cluster has gone
+  std::map<std::string, Source> sources;  // further inputs, by name
+  std::set<std::string> shared_inputs;    // those of `inputs` whose blob has only their InputChecksums
+  std::string out;                        // where machines are to write the result's files, or ""
 };
 TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
-           lacks_standard_input, origins, priority, least_machines, whole_result)
+           lacks_standard_input, origins, priority, least_machines, whole_result, sources, shared_inputs, out)
 
 inline constexpr const char* unsent_input_error =
     "the program read its standard input, which was not sent with the job; redirect it from a file, or give "
@@ -197,16 +208,18 @@ struct JobRecord {
   double start_seconds = -1;       // from submission until an attempt first ran on every machine
   Json figures = Json::object();
   Json history = Json::array();  // see History
-  std::uint32_t narrowings = 0;  // attempts that only went on with fewer machines, which clients do not count
+  std::uint32_t narrowings = 0;  // attempts that were no failures, and that clients do not count
   GroupTally groups;             // the events of attempts that have ended
   std::string ungrouped;         // why it has none any longer, or ""
+  bool places_inputs =
+      false;  // large ones stay on their holders, which a program of an earlier release cannot bear
   std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
 };
 TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments)
+           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
@@ -261,6 +274,13 @@ TROTH_JSON(Crew, boots, leaving)
 inline constexpr char group_mark = '%';
 inline std::string job_of(const std::string& id) { return id.substr(0, id.find(group_mark)); }
 
+// Where the inputs lie that an attempt reads in place.
+struct Whereabouts {
+  std::map<std::string, Blob> results;   // by Source::job
+  std::map<std::string, Names> holders;  // by hash: of those, their segments, and the job's own large inputs
+};
+TROTH_JSON(Whereabouts, results, holders)
+
 // Tells `machines` to prepare an attempt. A job's checkpoints are kept for as long as it has an order.
 // One with machines of which none works is no attempt: they only give each other parts of the checkpoint.
 struct Order {
@@ -275,6 +295,7 @@ struct Order {
   Names boots;                // of those machines, so that a restarted keeper does not run an attempt twice
   std::uint32_t working = 0;  // how many of them run nodes; a last one may only hold checkpoint copies
   Names holders;              // of the program and inputs
+  Whereabouts whereabouts;
   Checkpoint restore;
   std::string stopped_because;  // between attempts, for each keeper's EventLog
   bool gave_way = false;        // that was no failure
@@ -284,7 +305,7 @@ struct Order {
   std::uint64_t bytes_taken = 0;  // of the budget, by the trunk
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way)
+           stopped_because, is_trunk, gave_way, whereabouts)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";
@@ -324,6 +345,7 @@ TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhe
 enum class Trouble {
   none,
   damaged,      // this machine's copy of the program or an input is, so nothing that it did counts
+  no_placing,   // the program is of an earlier release, and needs a copy of every input
   failed,       // another attempt would only repeat it
   no_memory,    // as it would on these machines, from this checkpoint
   crashed,      // `subject` is the task

@@ -43,11 +43,6 @@ bool hard_link(const fs::path& file, const fs::path& name) {
   return ::link(file.c_str(), name.c_str()) == 0 && fs::is_regular_file(fs::symlink_status(name));
 }
 
-// Decay is on the disk, and the page cache would hide it.
-void evict(const fs::path& path) {
-  ::posix_fadvise(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
-}
-
 bool is_hash(const std::string& name) {
   return name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
@@ -108,16 +103,17 @@ bool BlobStore::is_sound(const fs::path& path, const std::string& hash) {
 bool BlobStore::verify(const fs::path& path, const std::string& hash) {
   const auto seen = fingerprint(path);
   if (!seen) return false;
-  bool sound = false;
+  Survey found;
   try {
-    sound = identify(path).hash == hash;
+    found = survey(path);
   } catch (const std::system_error& error) {
     distrust(path);
     if (!means_absence(error.code())) throw;
   }
+  const bool sound = found.blob.hash == hash;
   const std::lock_guard lock(mutex_);
   if (sound) {
-    verified_[*seen] = {hash, now()};
+    verified_[*seen] = {hash, now(), std::move(found.checksums)};
   } else {
     verified_.erase(*seen);
   }
@@ -389,13 +385,42 @@ void BlobStore::serve(Connection& client, const Json& request) {
     return {{"found", path || arrival}};
   }));
   if (arrival) return pass_on(client, blob, *arrival);
-  if (!path) return;
+  if (path) read_checking(*path, blob, std::bind_front(&Connection::send_bytes, &client));
+}
+
+bool BlobStore::read_checking(const fs::path& path, const Blob& blob, const Sink& sink) {
   Checksum checksum;
-  read_chunks(*path, [&](std::string_view bytes) {
+  read_chunks(path, [&](std::string_view bytes) {
     checksum.add(bytes);
-    client.send_bytes(bytes);
+    sink(bytes);
   });
-  if (checksum.blob().hash != blob.hash) distrust(*path);
+  if (checksum.blob().hash == blob.hash) return true;
+  distrust(path);
+  return false;
+}
+
+launch::InputChecksums BlobStore::checksums_of(const Blob& blob) {
+  while (const std::optional<fs::path> path = find(blob)) {
+    const Fingerprint seen = fingerprint(*path).value_or(Fingerprint{});
+    std::unique_lock lock(mutex_);
+    if (const auto known = verified_.find(seen); known != verified_.end() && known->second.checksums)
+      return *known->second.checksums;
+    lock.unlock();
+    (void)verify(*path, blob.hash);
+  }
+  throw NoCopy(blob.hash);
+}
+
+std::optional<std::string> BlobStore::read_extents(const std::string& job, const Blob& blob,
+                                                   std::span<const launch::Extent> extents) {
+  const std::string name = plain_name(kept_name(job, blob));
+  std::optional<std::string> bytes;
+  for (const fs::path& path : {kept_ / "node0" / name, kept_ / "node1" / name, cache_ / blob.hash}) {
+    if (::access(path.c_str(), F_OK) != 0) continue;
+    if (surely([&] { return (bytes = keeper::read_extents(path, extents)).has_value(); })) break;
+    distrust(path);
+  }
+  return bytes;
 }
 
 // The bytes are unchecked as yet, but the asker checks them too.

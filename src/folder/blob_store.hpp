@@ -76,6 +76,13 @@ class BlobStore {
   void require_inodes() const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
   void serve(Connection& client, const Json& request);
+  // Gives `sink` a copy that find() has named, and returns whether that was still sound.
+  bool read_checking(const fs::path& path, const Blob& blob, const Sink& sink);
+  // Throws NoCopy if no copy here is sound.
+  [[nodiscard]] launch::InputChecksums checksums_of(const Blob& blob);
+  // As keeper::read_extents(), from any copy here. One that fails is checked at the next scrub.
+  [[nodiscard]] std::optional<std::string> read_extents(const std::string& job, const Blob& blob,
+                                                        std::span<const launch::Extent> extents);
 
   // Makes one durable copy for `node` of this machine, and returns its path.
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
@@ -99,6 +106,7 @@ class BlobStore {
   struct Verified {
     std::string hash;
     Instant at;
+    std::optional<launch::InputChecksums> checksums{};  // if it was read for that
   };
 
   struct Search {

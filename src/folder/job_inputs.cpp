@@ -7,6 +7,14 @@
 
 namespace troth::keeper {
 
+namespace {
+
+fs::path noted_origin(const Submission& submission, const char* key) {
+  return launch::decode_name(submission.origins.value(key, Json("")));
+}
+
+}  // namespace
+
 JobInputs::JobInputs(const Json& list) {
   for (const Json& input : list) {
     struct stat status {};
@@ -39,17 +47,18 @@ Json origins_here(const fs::path& program) {
   return origins;
 }
 
+fs::path origin_of(const Submission& submission, const std::string& name) {
+  return name == launch::standard_input ? noted_origin(submission, "standard_input")
+                                        : noted_origin(submission, "folder") / name;
+}
+
 Json list_inputs(const Submission& submission) {
   Json list = Json::array();
-  const auto origin = [&](const char* key) -> fs::path {
-    return launch::decode_name(submission.origins.value(key, Json("")));
-  };
   const auto add = [&](const fs::path& path, const Blob& blob) {
     if (!path.empty()) list.push_back({{"path", launch::encode_name(path)}, {"blob", blob}});
   };
-  add(origin("program"), submission.program);
-  for (const auto& [name, blob] : submission.inputs)
-    add(name == launch::standard_input ? origin("standard_input") : origin("folder") / name, blob);
+  add(noted_origin(submission, "program"), submission.program);
+  for (const auto& [name, blob] : submission.inputs) add(origin_of(submission, name), blob);
   return list;
 }
 

@@ -27,6 +27,9 @@ class JobInputs {
 // For Submission::origins. `program` is its path from here.
 [[nodiscard]] Json origins_here(const fs::path& program);
 
+// Where that input was, or for a shared one is.
+[[nodiscard]] fs::path origin_of(const Submission& submission, const std::string& name);
+
 // [{"path": NAME, "blob": BLOB}, ...], with the program and a standard input that was a file.
 [[nodiscard]] Json list_inputs(const Submission& submission);
 

@@ -25,10 +25,11 @@ fs::path distinct_name(const fs::path& wanted, std::set<fs::path>& taken) {
   }
 }
 
-std::vector<launch::Extent> extents_in(const std::string& table) {
-  std::vector<launch::Extent> extents(table.size() / sizeof(launch::Extent));
-  table.copy(reinterpret_cast<char*>(extents.data()), extents.size() * sizeof(launch::Extent));
-  return extents;
+Json parse_header(std::string_view line) {
+  Json header = Json::parse(line);
+  if (header.at("format") != format_version && header["format"] != format_with_segments)
+    throw std::runtime_error("the result was written by another version of Troth");
+  return header;
 }
 
 }  // namespace
@@ -101,9 +102,7 @@ void ResultReader::append(std::string_view bytes) try {
 }
 
 void ResultReader::read_header() {
-  const Json header = Json::parse(line_);
-  if (header.at("format") != format_version && header["format"] != format_with_segments)
-    throw std::runtime_error("the result was written by another version of Troth");
+  const Json header = parse_header(line_);
   has_header_ = true;
   left_ = header.at("text_bytes");
   if (!folder_) return;
@@ -132,7 +131,7 @@ void ResultReader::next_file() {
   const fs::path folder = result_.files[drafts_.size()].parent_path();
   fs::create_directories(folder);
   left_ = sizes_[drafts_.size()];
-  drafts_.emplace_back(folder);
+  drafts_.emplace_back(draft_folder_.empty() ? folder : draft_folder_);
 }
 
 void ResultReader::fill_from_segments(const Filler& filler) const {
@@ -141,7 +140,7 @@ void ResultReader::fill_from_segments(const Filler& filler) const {
   std::vector<Filling> fillings;
   fillings.reserve(segments_.size());
   for (const Blob& segment : segments_) fillings.push_back({segment, files});
-  const std::vector<launch::Extent> extents = extents_in(table_);
+  const std::vector<launch::Extent> extents = rows_of<launch::Extent>(table_);
   for (std::size_t file = 0, next = 0; file < files.size(); ++file) {
     for (std::uint64_t size = sizes_[file], left = extent_counts_[file]; left > 0; --left) {
       const launch::Extent& extent = extents.at(next++);
@@ -170,6 +169,29 @@ Unpacked ResultReader::publish(const Filler& filler) {
     drafts_[index].publish_private(file);
   }
   return std::move(result_);
+}
+
+ResultIndex index_result(const std::function<std::string(std::uint64_t, std::uint64_t)>& read) {
+  std::string line;
+  for (std::uint64_t asked = 0; line.size() == asked && line.find('\n') == std::string::npos;)
+    line = read(0, asked = 2 * asked + launch::InputChecksums::chunk_bytes);
+  line.resize(line.find('\n') + 1);
+  const Json header = parse_header(line);
+  std::uint64_t offset = line.size() + header.at("text_bytes").get<std::uint64_t>();
+  std::uint64_t table_offset = offset;
+  for (const Json& entry : header.at("files")) table_offset += entry.at("bytes").get<std::uint64_t>();
+  const std::string table = read(table_offset, INT64_MAX);
+  ResultIndex index{.segments = header.value("segments", std::vector<Blob>())};
+  for (std::string_view rest = table; const Json& entry : header["files"]) {
+    const std::uint64_t bytes = entry["bytes"];
+    const std::string_view rows =
+        rest.substr(0, entry.value("extents", std::size_t{0}) * sizeof(launch::Extent));
+    rest.remove_prefix(rows.size());
+    index.files.emplace(
+        launch::decode_name(entry.at("name")),
+        ResultIndex::File{std::exchange(offset, offset + bytes), bytes, rows_of<launch::Extent>(rows)});
+  }
+  return index;
 }
 
 std::optional<std::string> read_result_text(const fs::path& file, const Blob& whole,

@@ -35,8 +35,9 @@ struct Unpacked {
 // at publish(), and are removed if it never comes.
 class ResultReader {
  public:
-  // Without a `folder` it keeps only the text.
-  explicit ResultReader(std::optional<fs::path> folder) : folder_(std::move(folder)) {}
+  // Without a `folder` it keeps only the text. The drafts lie beside their files, or else in `drafts`.
+  explicit ResultReader(std::optional<fs::path> folder, fs::path drafts = {})
+      : folder_(std::move(folder)), draft_folder_(std::move(drafts)) {}
 
   // Throws nothing, since the bytes may yet turn out to be damaged. publish() throws what went wrong.
   void append(std::string_view bytes);
@@ -50,6 +51,7 @@ class ResultReader {
   void fill_from_segments(const Filler& filler) const;
 
   std::optional<fs::path> folder_;
+  fs::path draft_folder_;
   std::string line_;
   bool has_header_ = false;
   std::vector<std::uint64_t> sizes_;  // of result_.files
@@ -61,6 +63,18 @@ class ResultReader {
   Unpacked result_;
   std::exception_ptr failure_;
 };
+
+struct ResultIndex {
+  struct File {
+    std::uint64_t offset = 0;  // of its first bytes, in the head
+    std::uint64_t bytes = 0;
+    std::vector<launch::Extent> extents;
+  };
+  std::map<std::string, File> files;
+  std::vector<Blob> segments;
+};
+// `read` gives so many bytes of the head from an offset, or as many as there are.
+[[nodiscard]] ResultIndex index_result(const std::function<std::string(std::uint64_t, std::uint64_t)>& read);
 
 // Checks the text against `text_hash`, or if that is "", the whole file against `whole`. None if it is
 // damaged.

@@ -17,6 +17,8 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/node/input_origins.hpp"
+#include "keeper/out_folder.hpp"
 #include "keeper/passage.hpp"
 #include "launch/result_room.hpp"
 
@@ -141,6 +143,10 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     throw Refusal(fault);
   if (type == "fetch") {
     machine_.blobs.serve(*connection, request);
+  } else if (type == "extents") {
+    HeldBlob::serve(machine_, *connection, request);
+  } else if (type == "fill_out") {
+    fill_out(machine_, *connection, request);
   } else if (type == "put") {
     const Blob blob = request.at("blob");
     machine_.blobs.require_room(blob.bytes);
@@ -215,6 +221,8 @@ Json Requests::compute(const Json& request) {
   if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
+  if (type == "checksums") return machine_.blobs.checksums_of(request.at("blob"));
+  if (type == "write_out") return write_out(machine_, request);
   if (type == "release") return release(request);
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });

@@ -9,7 +9,7 @@
 //
 // Node to keeper, by "type":
 //   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
-//                `pauses` says that it knows `pause`.
+//                `pauses` says that it knows `pause`, and `places_inputs` that it knows placed_inputs.hpp.
 //   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
 //                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
@@ -84,6 +84,7 @@
 
 #include "launch/copies.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/placed_inputs.hpp"
 
 namespace troth::launch {
 
@@ -121,6 +122,7 @@ struct Part {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, domain, manifest, own, share, shares)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(InputChecksums, bytes, chunks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PlacedInput, number, bytes)
 
 struct Launch {
   std::string job;
@@ -134,6 +136,8 @@ struct Launch {
   bool crowded = false;            // the host has more workers than cores, so idle ones must not spin
   std::map<std::string, std::string> inputs;              // name at submission to local path
   std::map<std::string, InputChecksums> input_checksums;  // by local path
+  std::map<std::string, PlacedInput> placed_inputs;       // by name
+  std::string input_socket;                               // at which the keeper serves those
   std::string result_dir;
   std::string segment_line;  // with which a segment begins; "" if the result must be whole
   // Has a pipe for each node. The first of a domain has its own as stdout and stderr, and the others open
@@ -147,8 +151,9 @@ struct Launch {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, crowded, inputs, input_checksums,
-                                                result_dir, segment_line, log_dir, trace_bytes,
-                                                checkpoint_dir, restore, is_trunk, bundles)
+                                                placed_inputs, input_socket, result_dir, segment_line,
+                                                log_dir, trace_bytes, checkpoint_dir, restore, is_trunk,
+                                                bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

@@ -64,6 +64,8 @@ void add_submit_options(CLI::App& command, JobCommandOptions& options) {
   command.add_option("--id", options.submission.id,
                      "The job's id; submitting the same job again then gives one job");
   command.add_option("--timeout", options.timeout, "Seconds to wait for the cluster to accept it (60)");
+  command.add_option("--out", options.submission.out,
+                     "A folder that the machines share, and write the result's files to");
   add_job_options(command, options.submission);
 }
 

@@ -49,7 +49,8 @@ std::string describe_stranded(Names jobs, const Names& machines) {
 // Whether its answer could differ if something were set aside.
 bool needs_canvass(const Json& request) {
   const std::string type = request.at("type");
-  return type == "lives" || type == "retire" || (type == "forget" && !request.value("force", false)) ||
+  return request.contains("source_receipts") || type == "lives" || type == "retire" ||
+         (type == "forget" && !request.value("force", false)) ||
          (request.contains("receipt") && request.value("life", "").empty());
 }
 
@@ -142,6 +143,10 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   roster_,
                   [this] { request_advance(); },
                   std::bind_front(&Repairer::sight_result, &repairer_),
+                  [this](const std::string& name) {
+                    const JobName parts(name);
+                    return find_job(parts.id, parts.key);
+                  },
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
       repairer_(leadership_, jobs_, deleted_),
@@ -401,6 +406,8 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     if (!doubt.empty()) return reply_if_current(refusal(doubt), reply);
     if (job == nullptr) return reply_if_current(refusal("there is no job " + text), reply);
     if (!job->ended()) return reply_if_current(unended(text), reply);
+    if (const std::string objection = objection_to_deleting(name.id); !objection.empty())
+      return reply_if_current(refusal(objection), reply);
     if (const auto other = others.find(job->record().life); other != others.end()) {
       return reply_if_current(
           refusal(fmt::format("job {} has a result that is set aside; delete {} first", text, other->second)),
@@ -409,7 +416,8 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     chosen[job->record().sequence] = job;
   }
   for (const auto& [id, job] : jobs_) {
-    if (job->ended() && !request.contains("jobs") && !others.contains(job->record().life))
+    if (job->ended() && !request.contains("jobs") && !others.contains(job->record().life) &&
+        queue_.reader_of(id) == nullptr)
       chosen[job->record().sequence] = job.get();
   }
   for (const auto& [sequence, job] : chosen) {
@@ -507,12 +515,36 @@ bool Coordinator::admits(const Json& request, const Submission& submission, cons
   return false;
 }
 
+std::string Coordinator::objection_to_sources(const Json& request, const Submission& submission) const {
+  const Json receipts = request.value("source_receipts", Json::object());
+  for (const auto& [input, source] : submission.sources) {
+    const JobName name(source.job);
+    std::string doubt = name.key.empty() ? doubt_of(name.id, receipts.value(name.id, "")) : "";
+    if (!doubt.empty()) return doubt;
+    const Job* const job = find_job(name.id, name.key);
+    if (job == nullptr || job->is_being_deleted())
+      return fmt::format("the input {} is to come from job {}, which the catalog does not have", input,
+                         source.job);
+  }
+  return "";
+}
+
+std::string Coordinator::objection_to_deleting(const std::string& id) const {
+  const Job* const reader = queue_.reader_of(id);
+  if (reader == nullptr) return "";
+  return fmt::format("job {} reads the result of job {}; wait for it to end, or cancel it",
+                     reader->record().submission.id, id);
+}
+
 void Coordinator::submit(const Json& request, const Reply& reply) {
   const Submission submission = request.at("submission");
   if (const std::string excess = excess_of(submission); !excess.empty()) return reply(refusal(excess));
   if (submission.command.empty()) return reply(refusal("a job needs a program"));
   plain_name(submission.command.front());
   const auto known = jobs_.find(plain_name(submission.id));
+  if (const std::string objection = known == jobs_.end() ? objection_to_sources(request, submission) : "";
+      !objection.empty())
+    return reply_if_current(refusal(objection), reply);
   if (known == jobs_.end() ? !admits(request, submission, reply) : known->second->is_being_deleted()) return;
   const Resumption resumption = request.value("resumption", Resumption{});
   std::unique_ptr<Job>& job = jobs_[submission.id];
@@ -525,7 +557,8 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .submitted_at = unix_seconds(),
                                           .attempts = resumption.checkpoint.attempt,
                                           .checkpoint = resumption.checkpoint,
-                                          .identity = resumption.identity},
+                                          .identity = resumption.identity,
+                                          .places_inputs = resumption.checkpoint.attempt == 0},
                                 false);
     queue_.add(*job);
     active_[sequence] = job.get();
@@ -569,6 +602,8 @@ void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
 void Coordinator::remove(Job& job, const Reply& reply) {
   const std::string id = job.record().submission.id;
   if (!job.ended()) return reply_if_current(unended(id), reply);
+  if (const std::string objection = objection_to_deleting(id); !objection.empty())
+    return reply_if_current(refusal(objection), reply);
   if (!job.begin_deletion()) return;
   record_deletion(id, job.record().life, job.record().result.hash);
   erase_job(ledger_, job.record(), [this, id, reply] {

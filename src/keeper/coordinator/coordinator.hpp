@@ -58,6 +58,9 @@ class Coordinator {
   void name_deputies();
   void answer_waiters();
   void erase(const std::string& id);
+  // These two return "" if there is none.
+  [[nodiscard]] std::string objection_to_sources(const Json& request, const Submission& submission) const;
+  [[nodiscard]] std::string objection_to_deleting(const std::string& id) const;
   void submit(const Json& request, const Reply& reply);
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);

@@ -185,14 +185,16 @@ void Job::guard_inputs() {
   record_copies(*inputs_);
   if (resumes_finishing_) return resume_finishing();
   // Running nodes have their own copies, and may yet finish.
-  if (accepted_ && !current_ && !inputs_->lost_hash().empty() && !seeks_result()) {
-    end("failed", describe_blob(record_.submission, inputs_->lost_hash()));
-  }
+  if (!accepted_ || current_) return;
+  const std::string& lost = inputs_->lost_hash();
+  const std::string error = lost.empty() ? loss_of_source() : describe_blob(record_.submission, lost);
+  if (!error.empty() && (lost.empty() || !seeks_result())) end("failed", error);
 }
 
 void Job::keep_result(const Blob& result, const std::vector<Blob>& segments) {
   if (!resumes_finishing_) record_.result_figures = nullptr;
   record_.result = result;
+  delivery_.reset();
   record_.segments.clear();
   result_ = std::make_unique<KeptFiles>(leadership_, record_.submission.id, record_.life);
   result_->add({{result}}, {}, false);
@@ -211,6 +213,11 @@ void Job::look_where_sighted(const Sighting& sighting) {
 
 // Requires: the result is secure.
 void Job::end_with_result(Json figures) {
+  if (!record_.submission.out.empty()) {
+    if (!delivery_) delivery_ = std::make_unique<Delivery>(leadership_);
+    figures["out"] = delivery_->advance(record_, *result_);
+    if (figures["out"].is_null()) return set_waiting("writing its files to " + record_.submission.out);
+  }
   record_.figures = std::move(figures);
   record_.copies = result_->at(record_.result.hash).copies();
   for (KeptFile& segment : record_.segments) result_->update(segment);
@@ -381,6 +388,7 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.held = false;
   current_.reset();
   mover_.reset();
+  delivery_.reset();
   crew_ = {};
   published_crew_.reset();
   record_.checkpointed_on = checkpointed_on_ = Names();
@@ -477,6 +485,13 @@ Json Job::summary() const {
   summary["waiting"] = waiting_;
   summary["waits_for"] = waits_for_;
   summary["held"] = saved_.held;
+  if (const Job* const source = current_ ? nullptr : awaited_source()) {
+    const std::string& id = source->saved_.submission.id;
+    const std::string problem = source->result_ ? source->result_->problem() : "";
+    summary["waiting"] =
+        fmt::format("waiting for the result of job {}{}{}", id, problem.empty() ? "" : ": ", problem);
+    summary["waits_for"] = Names{id};
+  }
   if (!inputs_->problem().empty() && (current_ || !inherited_ || inputs_->lost_hash().empty())) {
     summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
         "the program and inputs need two copies: " + inputs_->problem();

@@ -11,6 +11,7 @@
 //    until the catalog has the job as done, and clients hear of that after the holders.
 #pragma once
 
+#include "keeper/coordinator/delivery.hpp"
 #include "keeper/coordinator/final_cut.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_crew.hpp"
@@ -48,6 +49,8 @@ class Job {
   [[nodiscard]] bool is_held() const { return record_.held; }
   [[nodiscard]] bool wants_machines() const;
   [[nodiscard]] bool lacks_inputs() const { return inputs_->out_of_reach(); }
+  // A job whose result it reads, and which is not done or has that out of reach; or null.
+  [[nodiscard]] const Job* awaited_source() const;
   // Null between attempts.
   [[nodiscard]] const Order* attempt() const { return current_ ? &current_->run.order() : nullptr; }
   // Whether it could go on without the machines that are retiring, and keep its work.
@@ -128,6 +131,9 @@ class Job {
   bool awaits_parts();
   void shelter_checkpoint();
   void record_holders(const Names& machines);
+  // These are in job_sources.cpp. The first gives the job's error, or "".
+  [[nodiscard]] std::string loss_of_source() const;
+  [[nodiscard]] Whereabouts whereabouts() const;
   // These are in job_groups.cpp.
   [[nodiscard]] bool allows_groups() const;
   [[nodiscard]] JobCrew::Look crew_look() const;
@@ -206,6 +212,7 @@ class Job {
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;
   std::unique_ptr<KeptFiles> result_;      // its head and segments
+  std::unique_ptr<Delivery> delivery_;     // of that
   std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
   std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
   std::uint64_t sheltered_version_ = 0;    // of the roster

@@ -69,6 +69,7 @@ Order Job::idle_order() const {
           .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
+          .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
           .is_trunk = allows_groups()};
 }
@@ -183,6 +184,13 @@ void Job::handle(const Run::Finding& finding) {
   switch (verdict.trouble) {
     case Trouble::failed:
       return end("failed", verdict.text);
+    case Trouble::no_placing:
+      if (!record_.submission.sources.empty() || !record_.submission.shared_inputs.empty())
+        return end("failed",
+                   "the job cannot read inputs in place, since " + verdict.text + "; build it again");
+      record_.places_inputs = false;
+      ++record_.narrowings;
+      return stop("its inputs go to every machine, since " + verdict.text, true);
     case Trouble::ungrouped:
       return ungroup(verdict.text);
     case Trouble::no_memory:

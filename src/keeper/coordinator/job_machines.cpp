@@ -37,10 +37,12 @@ std::string describe_obstacles(const Grant& grant, const Bid& bid) {
 }  // namespace
 
 bool Job::wants_machines() const {
-  return accepted_ && !current_ && !has_ended(record_.state) && !record_.held && now() >= not_before_;
+  return accepted_ && !current_ && !has_ended(record_.state) && !record_.held && now() >= not_before_ &&
+         awaited_source() == nullptr;
 }
 
 bool Job::may_begin(const Fleet& fleet) {
+  if (awaited_source() != nullptr) placement_.step_aside();
   if (!wants_machines() || resumes_finishing_) return false;
   if (inputs_->out_of_reach_for() > Placement::longest_idle_claim) placement_.step_aside();
   if (inputs_->out_of_reach() || (false_starts_ > 0 && inputs_->busy())) return false;

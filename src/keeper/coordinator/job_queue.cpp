@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "folder/set_aside.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -18,12 +20,23 @@ JobQueue::Rank JobQueue::rank_of(const Job& job) {
 
 void JobQueue::add(Job& job) {
   ranked_[rank_of(job)] = &job;
+  for (const auto& [name, source] : job.record().submission.sources)
+    readers_.emplace(JobName(source.job).id, &job);
   last_sequence_ = std::max(last_sequence_, job.record().sequence);
 }
 
 void JobQueue::remove(const Job& job) {
   ranked_.erase(rank_of(job));
+  for (const auto& [name, source] : job.record().submission.sources)
+    readers_.erase({JobName(source.job).id, &job});
   awaiting_suspects_.erase(job.record().sequence);
+}
+
+const Job* JobQueue::reader_of(const std::string& id) const {
+  for (auto next = readers_.lower_bound({id, nullptr}); next != readers_.end() && next->first == id; ++next) {
+    if (!next->second->ended()) return next->second;
+  }
+  return nullptr;
 }
 
 // The first of each priority is always among them, since it may be the oldest of all.
@@ -32,7 +45,7 @@ JobQueue::Ranked JobQueue::bidders() {
   first_unheard_.reset();
   for (auto next = ranked_.begin(); next != ranked_.end();) {
     const auto [rank, job] = *next++;
-    if (!job->is_dormant() || job->is_held()) continue;
+    if (!job->is_dormant() || job->is_held() || job->awaited_source() != nullptr) continue;
     chosen[rank] = job;
     if (chosen.size() < most_dormant_bidders || next == ranked_.end()) continue;
     if (!first_unheard_) first_unheard_ = next->first;

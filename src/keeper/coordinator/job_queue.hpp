@@ -16,6 +16,8 @@ class JobQueue {
 
   void add(Job& job);
   void remove(const Job& job);
+  // One that has not ended and reads that job's result, or null.
+  [[nodiscard]] const Job* reader_of(const std::string& id) const;
   // `hold_up` is why no attempt may begin, or "".
   void schedule(const std::string& hold_up);
   // Says in its summary why a job waits that has had no grant.
@@ -34,6 +36,7 @@ class JobQueue {
   const Roster& roster_;
   JobsBySequence& active_;
   Ranked ranked_;
+  std::set<std::pair<std::string, const Job*>> readers_;  // with the ids of their sources
   Turn turn_;
   std::map<std::uint64_t, Instant> awaiting_suspects_;  // by a job's sequence, since when
   std::uint64_t last_sequence_ = 0;

@@ -9,6 +9,8 @@
 
 namespace troth::keeper {
 
+class Job;
+
 // A result that machines keep, and that the catalog does not know.
 struct Sighting {
   Stray result;
@@ -25,6 +27,8 @@ struct Leadership {
   Roster& roster;
   Action wake;  // has the coordinator look at everything again
   std::function<Sighting(const std::string& life, const std::string& hash)> sight_result;
+  std::function<const Job*(const std::string& name)>
+      find_job;  // by ID or ID@LIFE; null unless it is accepted
   Stamp stamp;
   std::string upgrade;  // as in Deletions
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();

@@ -188,6 +188,7 @@ void Hand::prepare(const GroupOrder& order) {
 
 void Hand::begin(const Names& bundles) {
   const GroupOrder& group = orders_.at(running_);
+  Order latest = around_.latest();
   Order order{.submission = job_.submission,
               .life = job_.life,
               .submitted_at = job_.submitted_at,
@@ -196,7 +197,8 @@ void Hand::begin(const Names& bundles) {
               .machines = group.machines,
               .boots = Names(group.machines.size()),
               .working = static_cast<std::uint32_t>(group.machines.size()),
-              .holders = around_.holders(),
+              .holders = std::move(latest.holders),
+              .whereabouts = std::move(latest.whereabouts),
               .restore = group.signal.committed,
               .bundles = bundles,
               .bytes_taken = around_.trunk_bytes()};

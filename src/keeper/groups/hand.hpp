@@ -13,7 +13,7 @@ class Hand {
   struct Surroundings {
     Attempt::Addresses address_of;
     std::function<std::uint64_t()> trunk_bytes;  // of this machine's budget that the trunk uses
-    std::function<Names()> holders;              // of the program and inputs
+    std::function<Order()> latest;               // the trunk's, which says where the program and inputs are
     Action on_share;
   };
 

@@ -69,7 +69,7 @@ bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json&
     const auto holders = [this] {
       Order latest = order();
       if (!latest.machines.empty()) latest.holders.push_back(latest.machines.front());
-      return latest.holders;
+      return latest;
     };
     hand_ = std::make_unique<Hand>(machine_, now,
                                    Hand::Surroundings{addresses(), trunk_bytes, holders, on_share_});

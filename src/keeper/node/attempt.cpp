@@ -88,12 +88,15 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
       sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
       share_{.token = order_.token},
       checkpoint_{.attempt = order_.attempt} {
-  const std::string relay = position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]);
-  Names sources;
-  for (const std::string& holder : order_.holders) sources.push_back(address_of(holder));
+  Suppliers suppliers{position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]),
+                      order_.holders, order_.whereabouts,
+                      lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })};
+  std::ranges::transform(suppliers.holders, suppliers.holders.begin(), address_of);
+  for (auto& [hash, holders] : suppliers.whereabouts.holders)
+    std::ranges::transform(holders, holders.begin(), address_of);
   const bool working = position < order_.working;
   // The janitor keeps the board's order, so this cannot come after a later attempt's, or after the job's end.
-  machine.janitor.post([&machine, order = order_, working, relay, sources, over = over_,
+  machine.janitor.post([&machine, order = order_, working, suppliers, over = over_,
                         then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
     if (*over) return;
     // Whoever lets go of the folder last deletes it.
@@ -103,8 +106,8 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
     };
     const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);
     if (!working || prepared->verdict.trouble != Trouble::none) return then(prepared);
-    in_background([&machine, submission = order.submission, relay, sources, over, prepared, then] {
-      fetch_files(machine, submission, relay, sources, *over, *prepared);
+    in_background([&machine, submission = order.submission, suppliers, over, prepared, then] {
+      fetch_files(machine, submission, suppliers, *over, *prepared);
       then(prepared);
     });
   });
@@ -306,6 +309,8 @@ void Attempt::on_crashed(const Domain& domain, const Json& message) {
 
 void Attempt::on_started(Domain& domain, const Json& message) {
   domain.started = true;
+  if (prepared_->input_server && !message.value("places_inputs", false))
+    return complain({Trouble::no_placing, "its program was built with an earlier version of Troth"});
   share_.pauses = message.value("pauses", false);
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <sys/socket.h>
 
-#include <fstream>
 #include <thread>
 
 #include "control/job_environment.hpp"
@@ -19,25 +18,11 @@ namespace {
 constexpr unsigned audit_tries = 10;
 constexpr std::chrono::milliseconds audit_retry_pause{200};
 
-launch::InputChecksums checksums_of(const fs::path& path, const Blob& blob) {
-  launch::InputChecksums checksums{.bytes = blob.bytes};
-  Checksum whole;
-  std::ifstream file(path, std::ios::binary);
-  std::string chunk;
-  for (std::uint64_t left = blob.bytes; left > 0; left -= chunk.size()) {
-    chunk.resize(std::min(left, launch::InputChecksums::chunk_bytes));
-    file.read(chunk.data(), std::ssize(chunk));
-    whole.add(chunk);
-    checksums.chunks.push_back(launch::InputChecksums::of(chunk));
-  }
-  if (whole.blob().hash != blob.hash)
-    throw std::runtime_error(path.string() + " reads differently each time");
-  return checksums;
-}
-
 void attempt_step(Prepared& prepared, const Action& step) {
   try {
     step();
+  } catch (const InputTrouble& trouble) {
+    prepared.verdict = trouble.verdict();
   } catch (const NoCopy&) {
     prepared.verdict = {Trouble::no_input, "no machine had the program and inputs"};
   } catch (const std::exception& error) {
@@ -64,7 +49,8 @@ void open_listeners(const Machine& machine, Prepared& prepared) {
 std::string first_damaged(BlobStore& blobs, const Submission& submission, const Prepared& prepared,
                           Occasion occasion) {
   const auto is_intact = [&](const Blob& blob) {
-    return blobs.is_intact(blob, prepared.obtained.at(blob.hash));
+    const auto obtained = prepared.obtained.find(blob.hash);
+    return obtained == prepared.obtained.end() || blobs.is_intact(blob, obtained->second);
   };
   if (!is_intact(submission.program)) return submission.command.front();
   // Nodes check their inputs as they read them, except for standard input, and except in older programs.
@@ -120,11 +106,11 @@ Prepared take_stock(Machine& machine, const Order& order, bool working) {
   return prepared;
 }
 
-void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
-                 const Names& sources, const std::atomic<bool>& over, Prepared& prepared) {
+void fetch_files(Machine& machine, const Submission& submission, const Suppliers& suppliers,
+                 const std::atomic<bool>& over, Prepared& prepared) {
   const auto obtain = [&](const Blob& blob) {
     if (over) throw std::runtime_error("the attempt is over");
-    fs::path path = machine.blobs.obtain(blob, relay, sources, over);
+    fs::path path = machine.blobs.obtain(blob, suppliers.relay, suppliers.holders, over);
     prepared.obtained.try_emplace(blob.hash, fingerprint(path).value_or(Fingerprint{}));
     return path;
   };
@@ -134,11 +120,22 @@ void fetch_files(Machine& machine, const Submission& submission, const std::stri
     // Run through a link, the nodes have the program's name in ps.
     prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
     fs::create_symlink(program, prepared.program);
+    const auto placed = std::make_shared<PlacedInputs>(machine, suppliers.whereabouts);
     for (const auto& [name, blob] : submission.inputs) {
-      const fs::path path = obtain(blob);
-      prepared.inputs[name] = path;
-      prepared.input_checksums[path] = checksums_of(path, blob);
+      if (submission.shared_inputs.contains(name)) {
+        placed->add_shared(name, origin_of(submission, name), Json::parse(read_whole_file(obtain(blob))));
+      } else if (name != launch::standard_input && suppliers.whereabouts.holders.contains(blob.hash)) {
+        placed->add_own(name, job_of(submission.id), blob);
+      } else {
+        const fs::path path = obtain(blob);
+        prepared.inputs[name] = path;
+        prepared.input_checksums[path] = machine.blobs.checksums_of(blob);
+      }
     }
+    placed->add_sources(submission.sources);
+    prepared.placed_inputs = placed->list();
+    if (!placed->list().empty())
+      prepared.input_server = std::make_shared<InputServer>(placed, suppliers.complain);
     if (submission.lacks_standard_input) prepared.input.use_stand_in();
     if (const auto sent = prepared.inputs.find(launch::standard_input); sent != prepared.inputs.end())
       prepared.input.use_file(sent->second);
@@ -203,6 +200,8 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .crowded = machine.shape.crowded,
       .inputs = prepared_->inputs,
       .input_checksums = prepared_->input_checksums,
+      .placed_inputs = prepared_->placed_inputs,
+      .input_socket = prepared_->input_server ? prepared_->input_server->name() : "",
       .result_dir = prepared_->folder / "result",
       .segment_line = submission_.whole_result ? "" : segment_line(order),
       .log_dir = prepared_->folder / "output",

@@ -1,7 +1,7 @@
 // The slow steps of starting an attempt on one machine. They run off the loop.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/node/input_server.hpp"
 #include "keeper/node/job_input.hpp"
 #include "keeper/node/output_capture.hpp"
 
@@ -13,6 +13,8 @@ struct Prepared {
   std::map<std::string, std::string> inputs;
   std::map<std::string, launch::InputChecksums> input_checksums;
   std::map<std::string, Fingerprint> obtained;  // by hash: the very files that the nodes are given
+  std::map<std::string, launch::PlacedInput> placed_inputs;
+  std::shared_ptr<InputServer> input_server;  // if there are any
   JobInput input;
   std::vector<Listener> listeners;  // one for each domain
   std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
@@ -22,13 +24,21 @@ struct Prepared {
   Verdict verdict;
 };
 
+// The keepers that have an attempt's files, by their addresses.
+struct Suppliers {
+  std::string relay;  // the first choice, or ""
+  Names holders;
+  Whereabouts whereabouts;
+  std::function<void(const Verdict&)> complain;  // for any thread, if they fail while the nodes read
+};
+
 // The two steps of preparing. A failure of either is in the verdict.
 // The first makes the job's logs and checkpoints this attempt's, so it must come in the order of attempts.
 [[nodiscard]] Prepared take_stock(Machine& machine, const Order& order, bool working);
-// The second fetches the program and inputs, from `relay` if it can. It may outlast the attempt, and so it
+// The second fetches the program and inputs. It may outlast the attempt, and so it
 // touches only the cache and the attempt's own folder.
-void fetch_files(Machine& machine, const Submission& submission, const std::string& relay,
-                 const Names& sources, const std::atomic<bool>& over, Prepared& prepared);
+void fetch_files(Machine& machine, const Submission& submission, const Suppliers& suppliers,
+                 const std::atomic<bool>& over, Prepared& prepared);
 
 enum class Occasion { checkpoint, result, failure };
 

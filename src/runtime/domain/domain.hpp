@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/placed_inputs.hpp"
 #include "launch/trace.hpp"
 #include "memory/heap.hpp"
 #include "runtime/domain/bindings.hpp"
@@ -49,6 +50,8 @@ struct Attempt {
   // The trunk of a job may send groups away, and a group may not. Both need a folder for their bundles.
   enum class Kind : std::uint8_t { whole, trunk, group } kind = Kind::whole;
   std::shared_ptr<Disk> bundles{};
+  std::map<std::string, launch::PlacedInput> placed_inputs{};  // by name
+  std::string input_socket{};
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 

@@ -7,23 +7,13 @@
 #include <array>
 #include <system_error>
 
+#include "base/socket_transfer.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/library_requests.hpp"
 #include "runtime/inspect/output_files.hpp"
 
 namespace troth::runtime {
 namespace {
-
-// `call` is send or recv. Returns false if the other end has gone.
-template <class Call, class Item>
-bool transfer(Call call, int socket, Item* items, std::size_t count) {
-  for (auto rest = std::span(items, count); !rest.empty();) {
-    const ssize_t moved = call(socket, rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (moved == 0 || (moved < 0 && errno != EINTR)) return false;
-    if (moved > 0) rest = rest.subspan(static_cast<std::size_t>(moved));
-  }
-  return true;
-}
 
 bool send_frame(int socket, Bytes bytes) {
   const std::size_t size = bytes.size();

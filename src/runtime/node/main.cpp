@@ -95,6 +95,8 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
   if (launch.control_fd < 0) attempt.direct_inputs = inputs_of_command(attempt.arguments);
   attempt.input_checksums = launch.input_checksums;
+  attempt.placed_inputs = launch.placed_inputs;
+  attempt.input_socket = launch.input_socket;
   attempt.write_trace = open_trace(launch, attempt.topology);
   attempt.disk = disk_of(launch);
   attempt.misuse_of_input = misuse_of_standard_input;

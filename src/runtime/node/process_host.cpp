@@ -102,7 +102,11 @@ void ProcessHost::tell(const nlohmann::json& message) {
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
   if (has_keeper()) {
-    tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}, {"pauses", true}});
+    tell({{"type", "started"},
+          {"pids", nodes},
+          {"identity", identity},
+          {"pauses", true},
+          {"places_inputs", true}});
   }
   if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
   listener_ = std::thread([this, nodes] { listen(nodes); });

@@ -1,4 +1,4 @@
-// Reading one of a job's inputs from this machine's disk.
+// Reading one of a job's inputs from this machine's disk, or through its keeper.
 #pragma once
 
 #include <span>
@@ -20,9 +20,14 @@ class InputFile {
   void read(std::uint64_t offset, std::span<char> into) const;
 
  private:
+  void read_placed(std::uint64_t offset, std::span<char> into) const;
+  [[noreturn]] void give_up() const;
+
+  const Attempt& attempt_;
   std::string name_;
   std::string path_;
   const launch::InputChecksums* checksums_ = nullptr;  // null in a direct run
+  const launch::PlacedInput* placed_ = nullptr;
   std::uint64_t size_ = 0;
   std::optional<std::string> contents_;  // if only reading it tells its size
 };

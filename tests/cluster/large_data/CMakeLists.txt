@@ -5,3 +5,7 @@ set_target_properties(stripes PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINA
 troth_cluster_test(large_data_writing -m unittest -v test_segments.WritingTest)
 troth_cluster_test(large_data_custody -m unittest -v test_segments.CustodyTest)
 troth_cluster_test(large_data_set_aside -m unittest -v test_segments.SetAsideTest)
+troth_cluster_test(large_data_sources -m unittest -v test_placed_inputs.SourceTest)
+troth_cluster_test(large_data_own_inputs -m unittest -v test_placed_inputs.OwnInputTest)
+troth_cluster_test(large_data_shared_folders -m unittest -v test_placed_inputs.SharedFolderTest)
+troth_cluster_test(large_data_two_jobs -m unittest -v test_two_jobs)

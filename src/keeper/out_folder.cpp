@@ -1,0 +1,98 @@
+#include "keeper/out_folder.hpp"
+
+#include <fmt/format.h>
+
+#include "folder/result_file.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::size_t segments_filled_at_once = 64;
+
+void read_sound_copy(BlobStore& blobs, const Blob& blob, const Sink& sink) {
+  const std::optional<fs::path> file = blobs.find(blob);
+  if (!file || !blobs.read_checking(*file, blob, sink))
+    throw Refusal("its copy of the result is damaged or gone");
+}
+
+void ask_a_holder(Machine& machine, const Names& addresses, const std::function<void(Connection&)>& ask) {
+  for (const std::string& address : addresses) {
+    try {
+      Connection holder(machine.tls, address);
+      return ask(holder);
+    } catch (const std::runtime_error&) {
+      if (&address == &addresses.back()) throw;
+    }
+  }
+}
+
+void fill_from_holders(Machine& machine, const Json& request, const std::vector<Filling>& fillings) {
+  const auto for_each = [&](std::size_t threads,
+                            const std::function<void(Connection&, const Filling&)>& ask) {
+    for_each_filling(fillings, threads, [&](const Filling& filling) {
+      ask_a_holder(machine, request.at("holders").at(filling.segment.hash),
+                   [&](Connection& holder) { ask(holder, filling); });
+    });
+  };
+  // Some machines may not see the folder, or their writes to one page of a file may undo each other.
+  if (request.at("alone")) {
+    return for_each(1, [](Connection& holder, const Filling& filling) {
+      if (!download(holder, filling.segment, filling.sink())) throw Refusal("a segment has no sound copy");
+    });
+  }
+  for (const bool checks : {false, true}) {
+    for_each(segments_filled_at_once, [&](Connection& holder, const Filling& filling) {
+      holder.call("fill_out",
+                  {{"segment", filling.segment},
+                   {"files", Names(filling.files.begin(), filling.files.end())},
+                   {"checks", checks}},
+                  table_of(std::span(filling.landings)));
+    });
+  }
+}
+
+}  // namespace
+
+Json write_out(Machine& machine, const Json& request) {
+  const fs::path folder = request.at("folder").get<std::string>();
+  const fs::path drafts = folder / plain_name(".troth-" + request.at("life").get<std::string>());
+  const std::shared_ptr<void> ending(nullptr, [&](void*) { ::rmdir(drafts.c_str()); });
+  try {
+    discard(drafts);  // an earlier try then has nothing to give a name to, if it is still going on
+    fs::create_directory(drafts);
+    ResultReader reader(folder, drafts);
+    read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
+    const Unpacked result =
+        reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
+    for (const fs::path& file : result.files) OpenFile(file, O_RDONLY).sync();
+    sync_name(drafts);
+    return {{"written", true}, {"error", result.spared.empty() ? "" : result.spared.front()}};
+  } catch (const std::exception& error) {
+    const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
+                                         folder.string(), error.what());
+    log_line(text);
+    return {{"written", false}, {"error", text + "; `troth result` fetches them"}};
+  }
+}
+
+void fill_out(Machine& machine, Connection& asker, const Json& request) {
+  const Names names = request.at("files");
+  const std::vector<fs::path> files(names.begin(), names.end());
+  const Filling filling{request.at("segment"), files, rows_of<Landing>(asker.receive_attachment(request))};
+  asker.send(asker.keep_alive([&] {
+    const bool checks = request.at("checks");
+    if (!checks) read_sound_copy(machine.blobs, filling.segment, filling.sink());
+    std::set<std::uint64_t> seen;
+    for (auto [extent, file, position] : filling.landings) {
+      if (seen.insert(file).second)
+        checks ? evict(files.at(file)) : OpenFile(files.at(file), O_WRONLY).sync();
+      extent.offset = position;
+      if (checks && !read_extents(files[file], {&extent, 1}))
+        throw Refusal("a file reads otherwise than it was written");
+    }
+    return Json::object();
+  }));
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,145 @@
+"""Inputs that are read where they lie, and results that machines write to a shared folder."""
+
+import os
+import signal
+
+from harness import eventually
+from striped import PIECES, STRIPES, StripedCase, spoil
+
+
+class PlacedCase(StripedCase):
+    def stored_bytes(self) -> int:
+        files = [path.stat() for folder in ("cache", "kept/*") for path in self.dir.glob(f"machines/*/{folder}/*")
+                 if path.name[0] != "." and (folder == "cache" or path.name.startswith("a."))]
+        return sum({each.st_ino: each.st_size for each in files if each.st_size != STRIPES.stat().st_size}.values())
+
+
+class SourceTest(PlacedCase):
+    def read(self, source: str, *first: object, verb: str = "read") -> str:
+        return self.stripes(*first, verb, "x", options=("--input", f"x=@{source}"))
+
+    def test_a_reader_waits_for_its_source_which_stays_until_it_ends(self) -> None:
+        self.up(4)
+        (self.scratch / "x").write_text("a stale file that the argument names")
+        self.stripes("after", self.scratch / "go", "write", PIECES, options=("--id", "a", "--machines", 3))
+        reader = self.read("a/stripes", "after", self.release_file)
+        self.assertEqual([self.job(reader)[key] for key in ("state", "waits_for")], ["queued", ["a"]])
+        (self.scratch / "go").mkdir()
+        written = self.wait("a")
+        self.assert_refused(f"job {reader} reads the result", "delete", "--dir", self.dir, "a")
+        self.troth("delete", "--all")
+        for victim in self.holders()[-1]:
+            eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
+            self.kill_machines(victim)
+            eventually("all is copied again", lambda: all(len(each - {victim}) == 2 for each in self.holders()))
+        self.release()
+        self.assertEqual(self.wait(reader)["result"], written["result"])
+        self.troth("delete", "a")
+
+    def test_files_of_every_form_are_read_and_not_stored_again(self) -> None:
+        self.up(3)
+        written = self.write()
+        for file in ("empty", "first", "start", "stripes"):
+            self.assertEqual(int(self.wait(self.read(f"a/{file}"))["result"]), (self.direct() / file).stat().st_size)
+        grouped = self.wait(self.read(f"a@{written['life']}/start", verb="groups"))
+        self.assertEqual((int(grouped["result"]), grouped["groups"]["given_up"]), (8 * (self.direct() / "start").stat().st_size, ""))
+        self.assertLess(self.stored_bytes(), 3 * int(written["result"]))
+        whole = self.wait(self.stripes("write", 5))
+        self.assertNotIn("result_segments", whole)
+        self.assertEqual(self.wait(self.read(f"{whole['id']}/stripes"))["result"], whole["result"])
+
+    def test_a_source_that_cannot_give_the_file_is_named(self) -> None:
+        self.up()
+        for given, words in (("x=@a/f", "does not have"), ("x=@a", "NAME=@JOB/FILE"), ("=@a/f", "NAME=@JOB/FILE")):
+            self.assert_refused(words, "submit", "--dir", self.dir, "--input", given, "--", STRIPES, "read", "x")
+        self.write(pieces=2)
+        self.assertIn("job a has no file other", self.wait(self.read("a/other"), "failed")["error"])
+        older = self.submit(options=("--input", "x=@a/first"))
+        self.assertIn("build it again", self.wait(older, "failed")["error"])
+        held = self.submit_held()
+        reader = self.read(f"{held}/stripes")
+        later = self.read(f"{reader}/stripes")
+        self.troth("cancel", held)
+        self.assertIn(f"job {held} has ended as cancelled", self.wait(reader, "failed")["error"])
+        self.assertIn(f"job {reader} has ended as failed", self.wait(later, "failed")["error"])
+
+    def test_a_damaged_copy_is_passed_over_and_two_fail_the_reader(self) -> None:
+        self.up(3)
+        written = self.write()
+        segment = written["result_segments"][1]["hash"]
+        sound = self.kept(segment)[0].read_bytes()
+        spoil(self.kept(segment)[0])
+        self.assertEqual(self.wait(self.read("a/stripes"))["result"], written["result"])
+        eventually("it is mended", lambda: [path.read_bytes() for path in self.kept(segment)] == [sound] * 2)
+        self.troth("down")
+        for path in self.kept(segment):
+            spoil(path)
+        self.troth("up")
+        self.assertIn("job a has lost every copy", self.wait(self.read("a/stripes"), "failed")["error"])
+
+
+class OwnInputTest(PlacedCase):
+    def test_a_large_input_stays_on_two_machines(self) -> None:
+        self.up(4)
+        file = self.direct() / "stripes"
+        self.stripes("after", self.release_file, "read", file, options=("--id", "a"))
+        self.await_checkpoint("a")
+        self.assertLess(self.stored_bytes(), 4 * file.stat().st_size)
+        self.kill_machines(self.job("a")["input_copies"][1]["machine"])
+        self.release()
+        self.assertEqual(int(self.wait("a")["result"]), file.stat().st_size)
+
+    def test_an_older_program_gets_a_copy_on_every_machine(self) -> None:
+        self.up(3)
+        file = self.direct() / "stripes"
+        self.assertEqual(self.wait(self.submit(options=("--input", file)))["attempts"], 1)
+        self.assertGreaterEqual(self.stored_bytes(), 3 * file.stat().st_size)
+
+
+class SharedFolderTest(PlacedCase):
+    def test_a_shared_input_is_not_copied_and_must_not_change(self) -> None:
+        self.up(3)
+        file = self.direct(9) / "stripes"
+        name = file.relative_to(self.scratch)
+        report = self.wait(self.stripes("read", name, options=("--shared-input", name.parent)))
+        self.assertEqual(int(report["result"]), file.stat().st_size)
+        self.assertLess(self.stored_bytes(), 10_000)
+        running, queued = (self.stripes("after", self.release_file, "read", each, options=("--shared-input", each))
+                           for each in (file, file.with_name("first")))
+        self.await_checkpoint(running)
+        spoil(file)
+        file.with_name("first").unlink()
+        self.release()
+        self.assertIn(f"the shared input {file} has changed", self.wait(running, "failed")["error"])
+        self.assertIn("first cannot be read", self.wait(queued, "failed")["error"])
+        self.assert_refused("not a file or a folder", "submit", "--dir", self.dir, "--shared-input", "x", "--", STRIPES)
+
+    def test_machines_write_their_own_pieces_to_the_folder(self) -> None:
+        self.up(3)
+        for pieces in (PIECES, 5):
+            report = self.wait(self.stripes("write", pieces, options=("--out", "new/out")))
+            self.assertEqual(report["out"]["error"], "")
+            self.assert_files_right(self.scratch / "new/out", pieces)
+        self.assertFalse(any("could not write" in log.read_text() for log in self.dir.glob("machines/*/keeper.log")))
+
+    def test_a_folder_that_cannot_take_the_files_fails_the_wait_and_loses_nothing(self) -> None:
+        self.up(2)
+        (self.scratch / "first").write_text("an input")
+        lost = self.stripes("after", self.release_file, "write", PIECES, options=("--out", "gone"))
+        spared = self.stripes("write", 5, options=("--out", ".", "--shared-input", "first"))
+        (self.scratch / "gone").rmdir()
+        self.release()
+        self.assert_refused("could not write the result's files", "wait", "--dir", self.dir, lost)
+        self.assert_fetched_right(lost)
+        self.assert_refused("was not replaced", "wait", "--dir", self.dir, spared)
+        self.assertEqual((self.scratch / "first").read_text(), "an input")
+        self.assert_refused("cannot write to", "submit", "--dir", self.dir, "--out", "first", "--", STRIPES)
+
+    def test_another_machine_finishes_the_files_of_one_that_dies(self) -> None:
+        self.up(3)
+        pids = {each["name"]: each["keeper_pid"] for each in self.status()["machines"]}
+        self.stripes("write", 3 * PIECES, options=("--id", "a", "--out", "out"))
+        eventually("it has begun", lambda: os.listdir(self.scratch / "out"))
+        os.kill(pids["m0"], signal.SIGKILL)
+        self.wait("a")
+        self.assert_files_right(self.scratch / "out", 3 * PIECES)
