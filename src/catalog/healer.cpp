@@ -225,9 +225,7 @@ bool Healer::remove_leaving(const Layout& layout, const Members& members) {
   std::vector<View> able = peers_.outsiders(layout);
   std::erase_if(able, [](const View& view) { return !view.has_etcd; });
   if (members.size() <= max_etcd_members && !newcomers_among(able, layout).empty()) return false;
-  // Only etcd's leader obeys this. If it were removed as the leader, the others would wait for an election.
-  (void)call_etcd(network_, leaver->client, "/v3/maintenance/transfer-leadership",
-                  {{"targetID", members.at(own_.peer).id}}, now() + change_limit);
+  take_lead_from(*leaver, members);
   if (!change("remove", {{"ID", members.at(leaver->peer).id}})) return false;
   options_.log(fmt::format("{} is leaving, and no longer holds the catalog", leaver->machine));
   return true;
@@ -274,9 +272,7 @@ bool Healer::make_room(const Layout& layout, const Members& members) {
       members.size() % 2 == 0 || !all_well(layout) ||
       peers_.ask(newcomer->offer, "examine", nullptr, now() + change_limit).value != json(true))
     return false;
-  // Only etcd's leader obeys this. If it were removed as the leader, the others would wait for an election.
-  (void)call_etcd(network_, leaver->client, "/v3/maintenance/transfer-leadership",
-                  {{"targetID", members.at(own_.peer).id}}, now() + change_limit);
+  take_lead_from(*leaver, members);
   // One that has only just failed still counts as well.
   for (const Answer& answer : peers_.ask(layout.holders, "greet", nullptr, now() + probe_limit)) {
     if (!answer.value) return false;
@@ -286,6 +282,12 @@ bool Healer::make_room(const Layout& layout, const Members& members) {
   options_.log(
       fmt::format("{} gives its place to {}, which is further from the others", move.leaves, move.joins));
   return true;
+}
+
+void Healer::take_lead_from(const Holder& leaver, const Members& members) {
+  // Only etcd's leader obeys this. If it were removed as the leader, the others would wait for an election.
+  (void)call_etcd(network_, leaver.client, "/v3/maintenance/transfer-leadership",
+                  {{"targetID", members.at(own_.peer).id}}, now() + change_limit);
 }
 
 bool Healer::change(const std::string& action, const json& request) {

@@ -49,6 +49,7 @@ class Healer {
   bool recruit(Layout& layout);
   bool publish(Layout& layout);
   bool make_room(const Layout& layout, const Members& members);
+  void take_lead_from(const Holder& leaver, const Members& members);
   bool change(const std::string& action, const json& request);
 
   const Holder own_;

@@ -149,9 +149,4 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   command.positionals_at_end();
 }
 
-Duration to_duration(double seconds) {
-  constexpr double ten_years = 3e8;
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, ten_years)));
-}
-
 }  // namespace troth::cli

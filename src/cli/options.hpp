@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/seconds.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/submission.hpp"
 
@@ -34,8 +35,6 @@ void add_origin_options(CLI::App& command, Origin& origin);
 void add_machine_options(CLI::App& command, Json& settings);
 void add_cluster_options(CLI::App& command, ClusterOptions& options);
 void add_job_options(CLI::App& command, JobOptions& options);
-
-[[nodiscard]] Duration to_duration(double seconds);
 
 void add_cluster_commands(CLI::App& app);
 void add_dashboard_command(CLI::App& app);

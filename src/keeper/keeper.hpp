@@ -2,16 +2,14 @@
 // clients. It never runs a user's code itself.
 //
 // Read control/records.hpp first, for the board, orders, reports and tallies. Then, by folder:
-//   (here)        Requests answers callers, and Notice SIGTERM. control/policy.hpp has the decisions, and
-//   folder/
-//                 the disk.
+//   (here)        Requests answers callers, and Notice SIGTERM. control/policy.hpp has the decisions,
+//                 and folder/ the disk.
 //   membership/   Election finds the coordinator or becomes it, and Tree is the link to it.
 //   node/         Supervisor obeys the board, with an Attempt for each job that runs here. Launcher starts
 //                 each DomainProcess, Sampler watches it, and CheckpointCopier copies its parts.
 //   coordinator/  Coordinator has a Job for each, with a Run for its attempt, a BlobReplicator for its files
-//   and
-//                 a PartMover for its checkpoint. JobQueue gives them machines, and Departures takes those
-//                 away. They share a Leadership: the Roster of machines and the Ledger.
+//                 and a PartMover for its checkpoint. JobQueue gives them machines, and Departures takes
+//                 those away. They share a Leadership: the Roster of machines and the Ledger.
 //   monitor/      What the dashboard and `troth why` ask for.
 #pragma once
 

@@ -1,11 +1,9 @@
 #include "keeper/passage.hpp"
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/write.hpp>
 #include <thread>
 
-#include "control/addresses.hpp"
+#include "control/plain_dial.hpp"
 
 namespace troth::keeper {
 
@@ -26,19 +24,11 @@ void copy_until_closed(TcpSocket& from, TcpSocket& to) {
 }  // namespace
 
 void pass_to(Connection& client, const std::string& address) {
-  const Endpoint endpoint = resolve(address);
-  boost::asio::io_context io;
-  TcpSocket member(io);
-  boost::system::error_code outcome = boost::asio::error::timed_out;
-  member.async_connect({boost::asio::ip::make_address(endpoint.host), endpoint.port},
-                       [&](auto error) { outcome = error; });
-  io.run_for(usual_timeout);
-  if (outcome) {
-    return client.send(
-        {{"unreached", outcome.message()}, {"refuses", outcome == boost::asio::error::connection_refused}});
-  }
+  PlainDial dial(resolve(address), usual_timeout);
+  if (dial.error) return client.send({{"unreached", dial.error.message()}, {"refuses", dial.is_refused()}});
+  TcpSocket& member = dial.socket;
   client.send(Json::object());
-  TcpSocket caller(io, boost::asio::ip::tcp::v4(), client.leave_tls().release());
+  TcpSocket caller(dial.io, boost::asio::ip::tcp::v4(), client.leave_tls().release());
   for (TcpSocket* each : {&caller, &member}) {
     each->set_option(boost::asio::ip::tcp::no_delay(true));
     each->set_option(TcpSocket::keep_alive(true));

@@ -1,15 +1,13 @@
 // doctor, and the hidden command that ssh runs on other hosts.
 #include <fmt/format.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/unlisted.hpp"
 #include "cli/launch/host.hpp"
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/launch/slurm.hpp"
 #include "cli/options.hpp"
+#include "control/plain_dial.hpp"
 
 namespace troth::cli {
 
@@ -21,14 +19,7 @@ namespace {
 constexpr std::size_t neighbours_dialled = 4;
 
 Finding dial(const std::string& name, const std::string& address) {
-  namespace ip = boost::asio::ip;
-  const keeper::Endpoint endpoint = keeper::parse_endpoint(address);
-  boost::asio::io_context io;
-  ip::tcp::socket socket(io);
-  boost::system::error_code outcome = boost::asio::error::timed_out;
-  socket.async_connect({ip::make_address(endpoint.host), endpoint.port},
-                       [&](auto error) { outcome = error; });
-  io.run_for(3s);
+  const auto outcome = keeper::PlainDial(keeper::parse_endpoint(address), 3s).error;
   if (!outcome) return {Grade::ok, "network", fmt::format("reaches {} at {}", name, address)};
   return {Grade::problem, "network",
           fmt::format("cannot reach {} at {}: {}", name, address, outcome.message()),

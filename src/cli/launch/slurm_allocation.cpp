@@ -3,12 +3,11 @@
 #include <poll.h>
 #include <sys/wait.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 
 #include "catalog/child_process.hpp"
 #include "control/job_environment.hpp"
+#include "control/plain_dial.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -23,17 +22,8 @@ constexpr int answer_limit_ms = 30'000;    // its commands give up on a silent c
 
 // A node's kernel takes or refuses a connection, whatever has become of the keeper.
 bool is_alive(const std::string& address) {
-  namespace ip = boost::asio::ip;
-  const keeper::Endpoint keeper = keeper::parse_endpoint(address);
-  boost::asio::io_context io;
-  ip::tcp::socket socket(io);
-  bool has_answered = false;
-  socket.async_connect({ip::make_address(keeper.host), keeper.port},
-                       [&](const boost::system::error_code& error) {
-                         has_answered = !error || error == boost::asio::error::connection_refused;
-                       });
-  io.run_for(asking_interval);
-  return has_answered;
+  const keeper::PlainDial dial(keeper::parse_endpoint(address), asking_interval);
+  return !dial.error || dial.is_refused();
 }
 
 bool runs_script_on(const std::string& node) {

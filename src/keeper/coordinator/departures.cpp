@@ -41,7 +41,9 @@ void Departures::take_census() {
   if (std::exchange(census_version_, roster.version()) == roster.version()) return;
   std::map<std::string, Leaving> before = std::exchange(leaving_, {});
   std::erase_if(known_, [&](const std::string& name) { return roster.find(name) == nullptr; });
-  std::erase_if(replaced_, [&](const std::string& name) { return !known_.contains(name) || stays(name); });
+  std::erase_if(replaced_, [&](const std::string& name) {
+    return !known_.contains(name) || leadership_.roster.stays(name);
+  });
   std::multimap<Instant, std::string> absent;  // and not replaced, the longest first
   std::size_t newcomers = 0;
   staying_ = 0;
@@ -68,10 +70,6 @@ void Departures::take_census() {
   if (staying_ == 0) gathered_at_ = {};
   for (auto next = absent.begin(); next != absent.end() && newcomers > 0; ++next, --newcomers)
     replaced_.insert(next->second);
-}
-
-bool Departures::stays(const std::string& machine) const {
-  return leadership_.roster.is_up(machine) && !leadership_.roster.is_retiring(machine);
 }
 
 Names Departures::holders() const {
@@ -120,7 +118,7 @@ void Departures::advance() {
   // Only a holder stands at once, so the jobs work on until there is one that stays.
   if (const Names names = resigns && cut_by ? holders() : Names();
       !names.empty() && now() < gathered_at_ + longest_gathering &&
-      std::ranges::none_of(names, [this](const std::string& name) { return stays(name); }))
+      std::ranges::none_of(names, [this](const std::string& name) { return leadership_.roster.stays(name); }))
     return;
   hold_up_ = all_stop ? "every machine has notice" : resigns ? "the coordinator is leaving" : "";
   for (const auto& [sequence, job] : active_) {
@@ -148,7 +146,8 @@ void Departures::find_needs(Needs& needs) const {
   const auto is_short = [&](const std::vector<Copy>& copies) {
     return std::ranges::any_of(copies, [&](const Copy& copy) { return needs.contains(copy.machine); }) &&
            std::cmp_less(
-               std::ranges::count_if(copies, [this](const Copy& copy) { return stays(copy.machine); }),
+               std::ranges::count_if(
+                   copies, [this](const Copy& copy) { return leadership_.roster.stays(copy.machine); }),
                std::min<std::size_t>(staying_, 2));
   };
   for (const auto& each : active_) {
@@ -181,8 +180,9 @@ void Departures::release_drained() {
     const std::string& self = leadership_.machine.self.name;
     // A catalog needs two machines. If only one stays, another holds it to the end, and goes last.
     const Names names = holders();
-    const bool cannot_move = staying_ == 1 && names.size() <= 2 &&
-                             std::ranges::any_of(names, [this](const auto& name) { return stays(name); });
+    const bool cannot_move =
+        staying_ == 1 && names.size() <= 2 &&
+        std::ranges::any_of(names, [this](const auto& name) { return leadership_.roster.stays(name); });
     const bool is_last = std::ranges::all_of(needs, [](const auto& each) { return each.second.empty(); });
     const bool has_heard_all = repairer_.has_heard_all();
     for (auto& [name, need] : needs) {

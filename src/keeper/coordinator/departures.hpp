@@ -42,7 +42,6 @@ class Departures {
   [[nodiscard]] bool should_resign() const;
   [[nodiscard]] bool have_jobs_stopped() const;
   [[nodiscard]] Names holders() const;
-  [[nodiscard]] bool stays(const std::string& machine) const;
   // Fills in why each of those machines cannot go.
   void find_needs(Needs& needs) const;
   void release_drained();

@@ -31,7 +31,7 @@ void HolderSpreader::tick() {
 
 catalog::Move HolderSpreader::next_move(Names holders) {
   const Roster& roster = leadership_.roster;
-  const auto stays = [&](const std::string& name) { return roster.is_up(name) && !roster.is_retiring(name); };
+  const auto stays = [&](const std::string& name) { return roster.stays(name); };
   if (!std::ranges::all_of(holders, stays) || holders.size() % 2 == 0) return {};
   const auto first_not_in = [](const Names& names, const Names& others) {
     const auto found = std::ranges::find_if(

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/seconds.hpp"
 #include "keeper/coordinator/job.hpp"
 
 namespace troth::keeper {
@@ -19,10 +20,6 @@ constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
 // by then.
 constexpr unsigned most_spoilt_moves = 4;
 constexpr Duration shelter_retry = 2s;
-
-Duration from_seconds(double seconds) {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(std::min(seconds, 1e9)));
-}
 
 std::string describe_obstacles(const Grant& grant, const Bid& bid) {
   if (grant.jobs.empty()) return "";
@@ -87,9 +84,9 @@ void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual)
                 .restart = *current_->running_since - current_->began,
                 .running = now() - *current_->running_since};
   // A final cut saves a running task as not yet begun.
-  growth.restart += from_seconds(current_->tally.longest_task_seconds);
-  growth.in_all = growth.running + from_seconds(current_->restored_seconds);
-  if (const auto left = current_->progress.seconds_left(now())) growth.left = from_seconds(*left);
+  growth.restart += to_duration(current_->tally.longest_task_seconds);
+  growth.in_all = growth.running + to_duration(current_->restored_seconds);
+  if (const auto left = current_->progress.seconds_left(now())) growth.left = to_duration(*left);
   bid.most = std::min<std::size_t>(fleet.size(),
                                    record_.submission.machines == 0 ? SIZE_MAX : record_.submission.machines);
   // Once it is paused, most of the price has been paid.

@@ -87,6 +87,7 @@ class Roster {
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::size_t count_up() const;                     // with those that retire
   [[nodiscard]] bool is_retiring(const std::string& name) const;  // or has notice
+  [[nodiscard]] bool stays(const std::string& name) const { return is_up(name) && !is_retiring(name); }
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
   [[nodiscard]] bool has_lingering() const;
