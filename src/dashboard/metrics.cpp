@@ -115,6 +115,8 @@ void add_machines(Exposition& out, const Json& overview) {
             machine.at("memory_bytes"));
     out.add("machine_memory_budget_bytes", "A job's memory budget on the machine.", labels,
             machine.at("budget_bytes"));
+    out.add("machine_cold_bytes", "Values that are on the disk and not in memory.", labels,
+            machine.at("cold_bytes"));
   }
 }
 

@@ -10,8 +10,8 @@
 // Node to keeper, by "type":
 //   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
 //                `pauses` says that it knows `pause`.
-//   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
-//                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
+//   progress     {tasks, waiting, ready, memory_bytes, cold_bytes, network_bytes, work_seconds, fraction,
+//                 note, nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
 //                something for `status` to show, such as why checkpoints are held up.
 //                nodes: [{node, workers, tasks, ready, busy}], where `busy` is the share, from 0 to 1, of its

@@ -33,3 +33,8 @@ export function roundUp(value, step = 1000) {
 export function listed(names, total) {
   return names.join(", ") + (total > names.length ? ` and ${exact(total - names.length)} more` : "");
 }
+
+export const onDisk = (cold) => (cold > 0 ? `, and ${bytes(cold)} on disk` : "");
+
+// Of a machine that is leaving.
+export const wayOut = ({ draining }) => (draining === null ? "retiring" : "draining");

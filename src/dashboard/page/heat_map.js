@@ -1,6 +1,6 @@
 // A cell for each node, in a block for each machine, as large as the room allows.
 import { addTip, colour, freshPen, write } from "./canvas.js";
-import { bytes, count, exact, greatest, percent, roundUp } from "./format.js";
+import { bytes, count, exact, greatest, onDisk, percent, roundUp, wayOut } from "./format.js";
 
 // `key` is a list of a machine's activity. A scale without a `top` follows the data.
 export const measures = {
@@ -76,12 +76,13 @@ const isIdle = (machine) => machine.state === "up" && machine.jobs?.length === 0
 function describeNode(machine, node) {
   const { name, state, activity } = machine;
   if (state !== "up") return `${name} is ${state}`;
+  if (machine.retiring) return `${name} is ${wayOut(machine)}${machine.draining ? `: ${machine.draining}` : ""}`;
   if (!activity) return `${name} ${machine.sitting_out ? "sits out after a failure" : isIdle(machine) ? "is idle" : "has given no reading"}`;
   const busy = activity.busy_percent[node];
   return [
     `${name}, node ${activity.first_node + node} of job ${activity.job}`,
     `${busy < 0 ? "" : `${percent(busy)} busy, `}${count(activity.task_rate[node])} tasks/s, ${exact(activity.ready[node])} ready`,
-    `${name} uses ${bytes(activity.memory_bytes)} of ${bytes(activity.budget_bytes)}`,
+    `${name} uses ${bytes(activity.memory_bytes)} of ${bytes(activity.budget_bytes)}${onDisk(activity.cold_bytes)}`,
   ].join("\n");
 }
 

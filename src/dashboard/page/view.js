@@ -1,6 +1,6 @@
 // Puts an overview on the page. Text from the cluster only ever goes into textContent or onto a canvas.
 import { eventsOf } from "./events.js";
-import { bytes, count, duration, exact, listed, moment, percent, plural, sum } from "./format.js";
+import { bytes, count, duration, exact, listed, moment, onDisk, percent, plural, sum, wayOut } from "./format.js";
 import { HeatMap, measures } from "./heat_map.js";
 import { Timeline, periods } from "./timeline.js";
 
@@ -74,10 +74,12 @@ function showFigures({ coordinator, jobs, job_counts: counts }, machines) {
          `of ${exact(workers)}, in ${plural(sum(present.map((machine) => machine.nodes)), "node")}`);
 
   const budget = total((each) => each.budget_bytes);
-  figure("memory", bytes(total((each) => each.memory_bytes)), budget > 0 ? `of ${bytes(budget)}` : "none in use");
+  figure("memory", bytes(total((each) => each.memory_bytes)), budget > 0 ? `of ${bytes(budget)}${onDisk(total((each) => each.cold_bytes))}` : "none in use");
 
   const absent = machines.filter((machine) => machine.state !== "up").map((machine) => `${machine.name} ${machine.state}`);
-  figure("machines", `${exact(machines.length - absent.length)} of ${exact(machines.length)}`, listed(absent.slice(0, 2), absent.length) || "all answer");
+  const leaving = machines.filter((machine) => machine.state === "up" && machine.retiring);
+  const notable = [...absent, ...leaving.map((machine) => `${machine.name} ${wayOut(machine)}`)];
+  figure("machines", `${exact(machines.length - absent.length)} of ${exact(machines.length)}`, listed(notable.slice(0, 2), notable.length) || "all answer");
   element("machines").className = absent.length > 0 ? "bad" : "";
 
   const others = ["queued", "held", "done", "failed", "cancelled"].filter((state) => counts[state] > 0);
@@ -89,6 +91,14 @@ function progressOf({ progress, seconds_left: left }) {
   return [percent(Math.floor(progress * 100)), "bar", typeof left === "number" ? `about ${duration(Math.ceil(left)).replace(".0", "")} left` : ""];
 }
 
+function groupsOf({ groups }) {
+  if (!groups) return "";
+  if (groups.given_up) return "its groups were given up";
+  const counts = { running: groups.running, restarted: groups.restarts, moved: groups.moved };
+  const others = Object.entries(counts).filter(([, number]) => number > 0).map(([what, number]) => `, ${exact(number)} ${what}`);
+  return `${exact(groups.done)} of ${plural(groups.done + groups.left, "group")} done${others.join("")}`;
+}
+
 function showJobs({ activity }, { jobs, matches, number: page, pages }, otherwise) {
   const number = (value, show) => [value === undefined ? "" : show(value), "number"];
   const rateOf = (job) => sum(activity.machines.filter((each) => each.job === job.id).map((each) => sum(each.task_rate)));
@@ -96,7 +106,7 @@ function showJobs({ activity }, { jobs, matches, number: page, pages }, otherwis
     [job.id, "name"],
     [job.state, job.state],
     progressOf(job),
-    [`${job.program} ${job.arguments}`, "text", job.error || job.waiting || job.note || job.advice],
+    [`${job.program} ${job.arguments}`, "text", job.error || [groupsOf(job), job.waiting || job.note || job.advice].filter(Boolean).join("; ")],
     number(job.seconds, duration),
     [...number(job.tasks, count), job.tasks_rerun > 0 ? `${count(job.tasks_rerun)} twice` : ""],
     number(job.state === "running" && activity ? rateOf(job) : undefined, count),

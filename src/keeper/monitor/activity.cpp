@@ -44,6 +44,7 @@ void DomainActivity::note(const Json& progress, Instant at) {
   if (progress.contains("nodes"))
     std::ranges::transform(progress["nodes"], std::back_inserter(latest_.nodes), node_in);
   memory_bytes_ = progress.value("memory_bytes", std::uint64_t{0});
+  cold_bytes_ = progress.value("cold_bytes", std::uint64_t{0});
   hot_ = progress.value("hot", std::vector<HotPromise>());
 }
 
@@ -68,6 +69,7 @@ void DomainActivity::add_to(Activity& activity, std::uint32_t nodes, std::uint64
         static_cast<int>(memory_bytes_ * 100 / std::max<std::uint64_t>(budget_bytes, 1)));
   }
   machine.memory_bytes += memory_bytes_;
+  machine.cold_bytes += cold_bytes_;
   machine.budget_bytes += budget_bytes;
   for (const HotPromise& promise : hot_) activity.hot.emplace_back(promise).job = machine.job;
 }

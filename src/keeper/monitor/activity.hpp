@@ -28,9 +28,10 @@ struct MachineActivity {
   std::vector<int> memory_percent;  // of the budget of the node's domain
   std::uint64_t memory_bytes = 0;
   std::uint64_t budget_bytes = 0;
+  std::uint64_t cold_bytes = 0;  // of values that are only on the disk
 };
 TROTH_JSON(MachineActivity, machine, job, first_node, busy_percent, task_rate, ready, memory_percent,
-           memory_bytes, budget_bytes)
+           memory_bytes, budget_bytes, cold_bytes)
 
 // What some machines are doing.
 struct Activity {
@@ -69,6 +70,7 @@ class DomainActivity {
   Reading earlier_;
   Reading latest_;
   std::uint64_t memory_bytes_ = 0;
+  std::uint64_t cold_bytes_ = 0;
   std::vector<HotPromise> hot_;
 };
 

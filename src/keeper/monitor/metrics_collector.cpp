@@ -45,9 +45,10 @@ Json only(const Json& object, std::initializer_list<const char*> keys) {
 }
 
 Json job_in_brief(const Json& job) {
-  Json brief = only(job, {"id", "state", "attempts", "checkpoints", "submitted_at", "seconds", "tasks",
-                          "tasks_waiting", "tasks_ready", "memory_bytes", "peak_bytes", "network_bytes",
-                          "cpu_seconds", "cores", "machines", "progress", "seconds_left", "tasks_rerun"});
+  Json brief =
+      only(job, {"id", "state", "attempts", "checkpoints", "submitted_at", "seconds", "tasks",
+                 "tasks_waiting", "tasks_ready", "memory_bytes", "peak_bytes", "network_bytes", "cpu_seconds",
+                 "cores", "machines", "progress", "seconds_left", "tasks_rerun", "groups"});
   const Names command = job.at("command");
   brief["program"] = command.front();
   brief["arguments"] = clipped(fmt::format("{}", fmt::join(command.begin() + 1, command.end(), " ")));
@@ -121,7 +122,7 @@ Json overview_of(const Json& status, Json sight) {
   overview["machines"] = Json::array();
   for (const Json& machine : status.at("machines"))
     overview["machines"].push_back(
-        only(machine, {"name", "state", "nodes", "workers", "sitting_out", "jobs"}));
+        only(machine, {"name", "state", "nodes", "workers", "sitting_out", "jobs", "retiring", "draining"}));
 
   overview["jobs"] = Json::array();
   for (const Json& job : status.at("jobs")) overview["jobs"].push_back(job_in_brief(job));

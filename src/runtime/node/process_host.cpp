@@ -184,6 +184,7 @@ void ProcessHost::tell_progress() {
         {"waiting", std::max<std::int64_t>(0, domain_.total(&WorkerState::unfinished) - ready)},
         {"ready", ready},
         {"memory_bytes", domain_.budget.used()},
+        {"cold_bytes", domain_.store.cold_bytes.load()},
         {"network_bytes", domain_.network_bytes.get()},
         {"work_seconds", static_cast<double>(domain_.total(&WorkerState::work_nanoseconds)) * 1e-9},
         {"fraction", domain_.progress.load()},

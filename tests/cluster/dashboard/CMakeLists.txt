@@ -4,6 +4,6 @@ add_executable(audience audience.cpp)
 target_link_libraries(audience PRIVATE troth::troth)
 set_target_properties(audience PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite access jobs page prometheus)
+foreach(suite access jobs page prometheus states)
   troth_cluster_test(dashboard_${suite}_test -m unittest -v test_${suite})
 endforeach()

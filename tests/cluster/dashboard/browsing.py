@@ -16,6 +16,12 @@ class BrowsingTest(WatchingTest):
         self.browser = Browser(self.scratch / "profile", self.environment)
         self.addCleanup(self.browser.close)
 
+    def watch(self, machines: int, *options: object) -> None:
+        self.up(machines, *options)
+        self.open_dashboard()
+        self.browser.open(self.link)
+        self.await_text("#machines", f"{machines} of {machines}")
+
     def await_text(self, selector: str, *texts: str) -> None:
         try:
             eventually(f"{selector} shows {texts}", lambda: all(text in self.browser.text(selector) for text in texts))

@@ -18,12 +18,6 @@ return [...document.querySelectorAll("#jobs td, #jobs td *")]
 
 
 class JobsTest(BrowsingTest):
-    def watch(self, machines: int) -> None:
-        self.up(machines)
-        self.open_dashboard()
-        self.browser.open(self.link)
-        self.await_text("#machines", f"{machines} of {machines}")
-
     def fail_with(self, job: str, error: str) -> None:
         self.troth("submit", "--id", job, "--", AUDIENCE, self.scratch, error)
         self.wait(job, "failed")
