@@ -14,6 +14,11 @@ class MemoryTest(ClusterTest):
         report = self.wait(self.troth("submit", "--", PROGRAM, "cycles").strip())
         self.assertEqual(report["evicted_bytes"], 0, "they went to the disk")
 
+    def test_pieces_that_are_set_through_one_tasks_promises_use_every_machines_memory(self) -> None:
+        self.up(4, "--memory", "128M")
+        report = self.wait(self.troth("submit", "--", PROGRAM.with_name("promised_pieces")).strip())
+        self.assertEqual(report["evicted_bytes"], 0, "they went to the disk")
+
     def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
         self.up(2, "--memory", "64M")
         job = self.troth("submit", "--", PROGRAM, "remote_spawns").strip()

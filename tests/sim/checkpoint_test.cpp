@@ -12,8 +12,8 @@ namespace {
 using Count = std::uint64_t;
 constexpr Count links = 100;
 
-void expect_restores(const Settings& settings, const Program& program) {
-  const Probes probes = run_seeds(60, settings, program);
+void expect_restores(const Settings& settings, const Program& program, Count seeds = 60) {
+  const Probes probes = run_seeds(seeds, settings, program);
   EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
   EXPECT_GT(probes[Probe::restored_tasks], 0U);
 }
@@ -31,7 +31,8 @@ future<Count> chain(const Arguments& /*unused*/) {
 }
 
 TEST(CheckpointTrap, ATaskOfTheNewEpochFreesAnInputBeforeItIsSaved) {
-  expect_restores(often_restored(1), program_of<chain>(links, links + 1));
+  // So short a job is restored 1.2 times on average, which a few seeds cannot tell from once.
+  expect_restores(often_restored(1), program_of<chain>(links, links + 1), 1000);
 }
 
 Count take_a_while() {

@@ -210,10 +210,11 @@ task<Word> block_a_drowsy_worker(Arguments /*unused*/) {
 TEST(Memory, AWorkerThatSeemedAsleepAndThenBlocksWakesTheAgent) {
   // The worker must stay preempted until the last stray message has come.
   Settings settings{.domains = 2, .memory_bytes = budget_bytes, .preemption = {16, 1s}};
-  settings.faults.refuses_spills = true;  // or an eviction would wake it
-  for (const bool surveys : {false, true}) {
-    settings.surveys = surveys;
-    const Probes probes = run_seeds(1500, settings, program_of<block_a_drowsy_worker>(2, 5));
+  for (const int variant : {0, 1, 2, 3}) {
+    settings.surveys = variant % 2 != 0;
+    settings.faults.refuses_spills = variant < 2;  // or an eviction may wake it
+    const Probes probes =
+        run_seeds(variant < 2 ? 1500 : 200, settings, program_of<block_a_drowsy_worker>(2, 5));
     EXPECT_GT(probes[Probe::steps_with_held_tasks], 0U);
   }
 }

@@ -143,9 +143,9 @@ class DirectTest(ClusterTest):
 class GarbageTest(ClusterTest):
     """Their live data could be small, but no forecast holds them back in time."""
 
-    def assert_fits(self, program: str, *arguments: str, workers: int = 1, machines: int = 1) -> None:
+    def assert_fits(self, program: str, *arguments: str, workers: int = 1, machines: int = 1) -> Any:
         self.troth("up", "--machines", machines, "--nodes", 1, "--workers", workers, "--memory", "64M")
-        self.wait(self.troth("submit", "--", PROGRAMS / program, *arguments).strip())
+        return self.wait(self.troth("submit", "--", PROGRAMS / program, *arguments).strip())
 
     def test_dropped_cycles_of_futures_leave_memory(self) -> None:
         self.assert_fits("memory_cases", "cycles")
@@ -163,7 +163,8 @@ class GarbageTest(ClusterTest):
         self.assert_fits("memory_cases", "reduction", workers=8)
 
     def test_live_data_fills_the_budget_while_a_task_polls(self) -> None:
-        self.assert_fits("memory_cases", "poll", workers=2)
+        report = self.assert_fits("memory_cases", "poll", workers=2)
+        self.assertLess(report["run_seconds"], 15, "the producer was held for more than one step of 2 s")
 
     def test_pieces_that_are_set_through_one_tasks_promises_may_exceed_its_machine(self) -> None:
         self.assert_fits("promised_pieces", machines=4)
