@@ -52,7 +52,7 @@ void Steward::follow_budget() {
   const std::size_t firm = budget_.firm();
   const std::uint32_t yielded = budget_.yielded();
   const bool stands_still = std::exchange(yielded_, yielded) < yielded;
-  // Each stall raises the ceiling. A job that has evicted nothing may have a few, and yet fit.
+  // Each stall raises the ceiling. A job that has no allowance may have a few, and yet fit.
   const bool stalls =
       budget_.ceiling() > std::max(budget_.tight(), allowance_bytes_ != 0 ? 0 : limit / 8 * 7);
   const bool overflows = firm + (wanted_bytes_ != 0 ? budget_.reserved() + wanted_bytes_ : 0) > limit;
@@ -64,7 +64,7 @@ void Steward::follow_budget() {
   } else {
     const bool is_over = cold == 0 && firm < limit / 2 && budget_.held_tasks() == 0;
     if (is_over && budget_.relies_on_eviction()) budget_.rely_on_eviction(false);
-    allowance_bytes_ = is_over ? 0 : std::clamp(allowance_bytes_, cold, most);
+    allowance_bytes_ = is_over || allowance_bytes_ == 0 ? 0 : std::clamp(allowance_bytes_, cold, most);
   }
 }
 

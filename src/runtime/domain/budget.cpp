@@ -20,6 +20,7 @@ constexpr std::size_t most_held_spawners = 256;
 constexpr std::int64_t pile_step = 64;
 // Free memory that may stay resident beside a full budget, however small that is.
 constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
+constexpr std::size_t least_room_each_worker = std::size_t{1} << 20;
 constexpr std::size_t backlog_step = 64 << 10;
 // More would keep no link busier.
 constexpr std::size_t most_backlog_bytes = std::size_t{256} << 20;
@@ -301,6 +302,12 @@ bool Budget::yield() {
   if (yielded() == steps_to_limit) return false;
   yielded_.fetch_add(1, std::memory_order_relaxed);
   return true;
+}
+
+void Budget::rely_on_eviction(bool relies) {
+  const std::size_t room = std::max(limit_ / 16, domain_.scheduler.workers() * least_room_each_worker);
+  tight_.store(relies && room < limit_ / 4 ? limit_ - room : limit_ / 4 * 3, std::memory_order_relaxed);
+  restore_ceiling();
 }
 
 void Budget::raise_ceiling(std::size_t level, std::size_t spare_bytes) {

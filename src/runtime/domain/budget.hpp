@@ -128,10 +128,7 @@ class Budget {
   void restore_ceiling() { ceiling_.store(tight(), std::memory_order_relaxed); }
 
   // While values can be evicted for them, consumers need little room of their own. It restores the ceiling.
-  void rely_on_eviction(bool relies) {
-    tight_.store(relies ? limit_ / 16 * 15 : limit_ / 4 * 3, std::memory_order_relaxed);
-    restore_ceiling();
-  }
+  void rely_on_eviction(bool relies);
   [[nodiscard]] bool relies_on_eviction() const { return tight() != limit_ / 4 * 3; }
   // Decoded copies lie outside the heap, which keeps less resident to make up for them; see
   // domain/decoded_cache.hpp.
