@@ -42,7 +42,8 @@ class SourceTest(PlacedCase):
         for file in ("empty", "first", "start", "stripes"):
             self.assertEqual(int(self.wait(self.read(f"a/{file}"))["result"]), (self.direct() / file).stat().st_size)
         grouped = self.wait(self.read(f"a@{written['life']}/start", verb="groups"))
-        self.assertEqual((int(grouped["result"]), grouped["groups"]["given_up"]), (8 * (self.direct() / "start").stat().st_size, ""))
+        self.assertEqual(int(grouped["result"]), 8 * (self.direct() / "start").stat().st_size)
+        self.assertEqual(grouped["groups"]["given_up"], "")
         self.assertLess(self.stored_bytes(), 3 * int(written["result"]))
         whole = self.wait(self.stripes("write", 5))
         self.assertNotIn("result_segments", whole)

@@ -21,7 +21,8 @@ class WritingTest(StripedCase):
         self.assert_fetched_right()
         self.troth("down")
         self.assert_fetched_right()
-        self.assert_refused("on several machines", "result", "--dir", self.folder(report["result_copies"][0]["machine"]), "a")
+        holder = self.folder(report["result_copies"][0]["machine"])
+        self.assert_refused("on several machines", "result", "--dir", holder, "a")
 
     def test_one_machine_keeps_two_files_of_pieces_that_were_evicted_and_deletes_them(self) -> None:
         self.up(1, "--memory", "48M")
@@ -30,7 +31,7 @@ class WritingTest(StripedCase):
         self.assertEqual(len({path.stat().st_ino for path in self.kept(report["result_segments"][0]["hash"])}), 2)
         self.assert_fetched_right()
         self.troth("delete", "a")
-        eventually("nothing large is left", lambda: not list(self.dir.rglob("*" + report["result_segments"][0]["hash"])))
+        eventually("they are gone", lambda: not list(self.dir.rglob("*" + report["result_segments"][0]["hash"])))
 
     def test_a_piece_that_fails_fails_the_job(self) -> None:
         self.up(2)
@@ -113,8 +114,8 @@ class SetAsideTest(StripedCase, SetAsideCase):
         self.troth("up")
         self.await_set_aside(name := f"a@{report['life']}")
         self.kill_machines("m2")
-        eventually("the others have it all",
-                   lambda: all((self.folder(each) / "kept/node0" / file).exists() for each in ("m0", "m1") for file in names))
+        wanted = [self.folder(each) / "kept/node0" / file for each in ("m0", "m1") for file in names]
+        eventually("the others have it all", lambda: all(path.exists() for path in wanted))
         self.assert_fetched_right(name)
         self.troth("delete", name)
         self.troth("up")
