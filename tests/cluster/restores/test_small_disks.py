@@ -94,7 +94,7 @@ class SmallDiskTest(CrowdTest):
         self.release()
         report = self.wait(job)
         self.assertEqual(report["attempts"], 1, report["history"])
-        self.assertGreater(report["result_blob"]["bytes"], 525 * MIB)
+        self.assertGreater(sum(each["bytes"] for each in report["result_segments"]), 525 * MIB)
 
 
 if __name__ == "__main__":
