@@ -121,9 +121,12 @@ Json poll(Client& client, const std::string& type, const Json& request) {
   }
 }
 
-void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) {
+// Returns what the next "submit" should repeat.
+Json upload(keeper::Connection& receiver, const Parcel& parcel, const std::string& hash) {
+  const fs::path& file = parcel.files.at(hash);
+  const keeper::Blob blob{hash, fs::file_size(file)};
   receiver.set_timeout(keeper::bulk_timeout);
-  receiver.call("put", {{"blob", blob}});
+  receiver.call("put", {{"blob", blob}, {"job", parcel.submission.id}});
   std::uint64_t left = blob.bytes;
   keeper::read_chunks(file, [&](std::string_view bytes) {
     check_interrupt();
@@ -132,8 +135,9 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
     left -= bytes.size();
   });
   if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
-  (void)receiver.reply();
+  Json answer = receiver.reply();
   receiver.set_timeout(2s);
+  return answer;
 }
 
 // For when the coordinator has no room. Returns the machine that took the files, or null if one that may
@@ -146,7 +150,7 @@ Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& r
     try {
       keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
       const Json boot = receiver.call("ping").at("boot");
-      for (const auto& [hash, file] : parcel.files) upload(receiver, file, {hash, fs::file_size(file)});
+      for (const auto& [hash, file] : parcel.files) upload(receiver, parcel, hash);
       return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
     } catch (const keeper::NetworkError&) {
       all_refuse = false;
@@ -294,7 +298,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
     } else if (answer.contains("missing")) {
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
-          upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
+          request.update(upload(client.connection(), parcel, hash));
         }
         deadline += now() - began;
       } catch (const keeper::NetworkError&) {

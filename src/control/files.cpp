@@ -57,6 +57,8 @@ void Checksum::add(std::string_view bytes) {
   state_->bytes += bytes.size();
 }
 
+std::uint64_t Checksum::bytes() const { return state_->bytes; }
+
 Blob Checksum::blob() const {
   const XXH128_hash_t hash = XXH3_128bits_digest(&state_->hash);
   return {fmt::format("{:016x}{:016x}", hash.high64, hash.low64), state_->bytes};
@@ -68,6 +70,7 @@ Draft::~Draft() { discard_unfinished(path_); }
 
 void Draft::append(std::string_view bytes) {
   write_all(file_.get(), bytes, path_.parent_path());
+  if (expects_sync_ && is_writeback_due(checksum_.bytes(), bytes.size())) start_writeback(file_.get());
   checksum_.add(bytes);
 }
 

@@ -66,6 +66,7 @@ class Checksum {
 
   void add(std::string_view bytes);
   [[nodiscard]] Blob blob() const;
+  [[nodiscard]] std::uint64_t bytes() const;
 
  private:
   struct State;
@@ -83,6 +84,8 @@ class Draft {
   Draft& operator=(Draft&&) = delete;
 
   void append(std::string_view bytes);
+  // For a file that is to be synced: what is appended from now on starts on its way to the disk.
+  void expect_sync() { expects_sync_ = true; }
   [[nodiscard]] Blob blob() const { return checksum_.blob(); }
   [[nodiscard]] const fs::path& path() const { return path_; }
   // Gives the file the mode that any new file of this user's has.
@@ -95,6 +98,7 @@ class Draft {
   fs::path path_;
   Descriptor file_;
   Checksum checksum_;
+  bool expects_sync_ = false;
 };
 
 void read_chunks(const fs::path& path, const Sink& sink);

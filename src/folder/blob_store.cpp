@@ -253,7 +253,10 @@ void BlobStore::note_wanted(const Blob& blob) {
 Blob BlobStore::admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected) {
   fs::create_directories(cache_);
   Draft draft(cache_);
-  fill([&](std::string_view bytes) { draft.append(bytes); });
+  draft.expect_sync();
+  const Sink append =
+      expected ? arrive(draft, *expected, "", [] { return false; }) : std::bind_front(&Draft::append, &draft);
+  fill(append);
   if (expected && draft.blob().hash != expected->hash)
     throw Refusal("the file changed while it was being sent");
   return admit(draft);
@@ -278,26 +281,32 @@ Blob BlobStore::admit(Draft& draft) {
   }
 }
 
-bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected,
-                           const std::atomic<bool>& over) {
-  std::unique_ptr<Connection> source = caller_.connect(address, expected ? 2 * usual_timeout : usual_timeout);
-  fs::create_directories(cache_);
-  Draft draft(cache_);
-  const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY), address});
-  const std::shared_ptr<void> ending(nullptr, [&](void*) {
+Sink BlobStore::arrive(Draft& draft, const Blob& blob, const std::string& source,
+                       std::function<bool()> is_over) {
+  const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY), source});
+  const std::shared_ptr<void> ending(nullptr, [this, arrival, blob](void*) {
     const std::lock_guard lock(mutex_);
     arrival->over = true;
     arrivals_.erase(blob.hash);
     arrived_.notify_all();
   });
-  const auto append = [&](std::string_view bytes) {
+  return [this, &draft, blob, arrival, ending, is_over = std::move(is_over)](std::string_view bytes) {
     draft.append(bytes);
     const std::lock_guard lock(mutex_);
-    if (over && arrival->holds_up_another) throw std::runtime_error("the attempt is over");
+    if (is_over() && arrival->holds_up_another) throw std::runtime_error("the attempt is over");
     arrival->bytes += bytes.size();
     arrivals_[blob.hash] = arrival;
     arrived_.notify_all();
   };
+}
+
+bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected,
+                           const std::atomic<bool>& over) {
+  std::unique_ptr<Connection> source = caller_.connect(address, expected ? 2 * usual_timeout : usual_timeout);
+  fs::create_directories(cache_);
+  Draft draft(cache_);
+  draft.expect_sync();
+  const Sink append = arrive(draft, blob, address, [&] { return over.load(); });
   if (!download(*source, blob, append, expected)) return false;
   caller_.keep(address, std::move(source));
   admit(draft);

@@ -25,6 +25,9 @@
 
 namespace troth::keeper {
 
+// From this size on, it pays to make the second copy of a file while the first is still being written.
+inline constexpr std::uint64_t least_overlapped_bytes = std::uint64_t{16} << 20;
+
 // No machine that answered has the blob.
 class NoCopy : public std::runtime_error {
  public:
@@ -118,7 +121,7 @@ class BlobStore {
     }
   };
 
-  // A blob that is being fetched. Guarded by mutex_, except for `file` and `source`.
+  // A blob that is being fetched or uploaded. Guarded by mutex_, except for `file` and `source`.
   struct Arrival {
     Descriptor file;
     std::string source;
@@ -152,6 +155,9 @@ class BlobStore {
   [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected,
                                 const std::atomic<bool>& over);
   Blob admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected);
+  // Appends to `draft`. For as long as it lasts, the bytes are passed on to those who expect the blob.
+  [[nodiscard]] Sink arrive(Draft& draft, const Blob& blob, const std::string& source,
+                            std::function<bool()> is_over);
   Blob admit(Draft& draft);
   [[nodiscard]] std::vector<Cached> idle_files();  // the latest used first
   void drop_if_idle_for(const Cached& file, Duration time);

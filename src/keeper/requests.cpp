@@ -148,11 +148,7 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
   } else if (type == "fill_out") {
     fill_out(machine_, *connection, request);
   } else if (type == "put") {
-    const Blob blob = request.at("blob");
-    machine_.blobs.require_room(blob.bytes);
-    connection->send(Json::object());
-    machine_.blobs.add([&](const Sink& sink) { connection->receive_bytes(blob.bytes, sink); }, blob);
-    connection->send(Json::object());
+    take_upload(*connection, request);
   } else if (type == "copy") {
     machine_.checkpoints.receive(*connection, request);
   } else if (type == "fetch_bundle") {
@@ -178,6 +174,24 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     if (type == "status") ::malloc_trim(0);
   }
   return true;
+}
+
+void Requests::take_upload(Connection& client, const Json& request) {
+  const Blob blob = request.at("blob");
+  machine_.blobs.require_room(blob.bytes);
+  client.send(Json::object());
+  Json answer = Json::object();
+  const auto choose = [&] {
+    return coordinator_ ? coordinator_->follower_for(request.value("job", "")) : std::nullopt;
+  };
+  if (const auto follower = blob.bytes < least_overlapped_bytes ? std::nullopt : machine_.loop.ask(choose)) {
+    answer["follower"] = follower->name;
+    in_background([&machine = machine_, address = follower->address, blob] {
+      machine.caller.call(address, "obtain", {{"blob", blob}, {"relay", machine.self.address}});
+    });
+  }
+  machine_.blobs.add([&](const Sink& sink) { client.receive_bytes(blob.bytes, sink); }, blob);
+  client.send(answer);
 }
 
 // The client may have stood still since the coordinator let this machine go, and so may the disk. So the last
@@ -221,6 +235,7 @@ Json Requests::compute(const Json& request) {
   if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
+  if (type == "obtain") return {{"path", machine_.blobs.obtain(request.at("blob"), request.at("relay"), {})}};
   if (type == "checksums") return machine_.blobs.checksums_of(request.at("blob"));
   if (type == "write_out") return write_out(machine_, request);
   if (type == "release") return release(request);

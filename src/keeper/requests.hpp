@@ -48,6 +48,7 @@ class Requests {
   // Returns "", or why the keeper must go on for now.
   [[nodiscard]] std::string mark_retired();
   [[nodiscard]] Json on_loop(const std::function<void(const Reply&)>& action);
+  void take_upload(Connection& client, const Json& request);
   void send_result_text(Connection& client, const Json& request);
   void send_logs(Connection& client, const Json& request);
 

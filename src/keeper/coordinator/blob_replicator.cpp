@@ -238,10 +238,14 @@ void BlobReplicator::advance() {
   });
 }
 
-// A new job's files can go to the first two candidates at once. A result leaves the cache as it is kept.
+// A new job's files can go to the first two candidates at once. A result leaves the cache as it is kept,
+// which may cost the second another try. Only a large one is worth that.
 bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress, const Json& request,
                                        std::size_t wanted) {
-  if (request.at("accepted") || wanted < 2 || progress.candidates.size() < 2) return false;
+  const bool is_large_result =
+      request.at("provisional") && request.at("blobs").front().at("bytes") >= least_overlapped_bytes;
+  if ((request.at("accepted") && !is_large_result) || wanted < 2 || progress.candidates.size() < 2)
+    return false;
   try {
     return !progress.disks ||
            !progress.disks->share(caller, progress.candidates[0].member, progress.candidates[1].member);

@@ -536,6 +536,14 @@ std::string Coordinator::objection_to_deleting(const std::string& id) const {
                      reader->record().submission.id, id);
 }
 
+std::optional<Member> Coordinator::follower_for(const std::string& job) const {
+  for (const std::string& name :
+       spare_order(leadership_.machine.self.name, roster_.locations(), std::hash<std::string>()(job))) {
+    if (roster_.is_up(name) && !roster_.is_leaving(name)) return roster_.find(name)->report.member;
+  }
+  return std::nullopt;
+}
+
 void Coordinator::submit(const Json& request, const Reply& reply) {
   const Submission submission = request.at("submission");
   if (const std::string excess = excess_of(submission); !excess.empty()) return reply(refusal(excess));
@@ -576,6 +584,7 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
     return reply(refusal(objection));
   }
   asked_at_[submission.id] = now();
+  if (request.contains("follower")) job->look_for_files_on(request["follower"]);
   job->look_for_files_on(request.value("uploaded_to", leadership_.machine.self.name));
   waiters_.push_back({submission.id, job->record().life, false, now(), reply});
   request_advance();

@@ -43,6 +43,8 @@ class Coordinator {
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
   [[nodiscard]] const NamedAddresses& dropped() const { return roster_.dropped(); }
+  // The machine that should take the second copy of what is being uploaded here for that job, if any is up.
+  [[nodiscard]] std::optional<Member> follower_for(const std::string& job) const;
 
  private:
   struct Waiter {
