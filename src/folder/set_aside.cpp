@@ -13,12 +13,14 @@ bool is_key(const std::string& text) {
   return !text.empty() && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
 }
 
-// A segment belongs to the result of its attempt, and any other annex to its life.
+// A segment belongs to the result of its attempt, and any other annex to its life. So does a segment
+// of a done result whose head is away.
 void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life) {
   std::map<std::string, KeptFile> by_hash;
   for (const StrayCopy* const copy : of_life) {
     const Stray& stray = copy->stray;
-    if (stray.token.empty() ? copy->life_is_listed : stray.token != entry.token) continue;
+    const bool is_of_life = stray.token.empty() || (entry.state == "unfinished" && !stray.is_provisional);
+    if (is_of_life ? copy->life_is_listed : stray.token != entry.token) continue;
     KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
     annex.copies.push_back({copy->machine, 0, stray.path});
   }

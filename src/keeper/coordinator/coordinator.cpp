@@ -147,6 +147,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                     const JobName parts(name);
                     return find_job(parts.id, parts.key);
                   },
+                  std::bind_front(&Repairer::abandon_segments, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
       repairer_(leadership_, jobs_, deleted_),

@@ -542,6 +542,7 @@ void Job::stop(const std::string& reason, bool gave_way) {
   // The order that matters is the one in which the checkpoint was made.
   if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
     placement_.prefer(current_->run.order().machines, current_->run.order().working);
+  if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->run.order().token);
   current_.reset();
   result_.reset();
   mover_.reset();

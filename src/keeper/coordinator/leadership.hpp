@@ -29,6 +29,7 @@ struct Leadership {
   std::function<Sighting(const std::string& life, const std::string& hash)> sight_result;
   std::function<const Job*(const std::string& name)>
       find_job;  // by ID or ID@LIFE; null unless it is accepted
+  std::function<void(const std::string& token)> abandon_segments;  // those of an attempt that has stopped
   Stamp stamp;
   std::string upgrade;  // as in Deletions
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();

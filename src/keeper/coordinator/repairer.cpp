@@ -150,7 +150,7 @@ bool Repairer::is_spent(const Stray& stray) const {
   if (stray.is_annex) {
     const Job* const job = job_of(stray);
     return (!stray.token.empty() && std::ranges::count(deleted_.old_results, stray.token) > 0) ||
-           (job != nullptr && job->keeps(hash));
+           abandoned_.contains(stray.token) || (job != nullptr && job->keeps(hash));
   }
   if (stray.is_result) {
     return std::ranges::count(deleted_.old_results, hash) > 0 ||

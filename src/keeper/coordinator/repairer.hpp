@@ -26,6 +26,11 @@ class Repairer {
   void tick();
   // Some kept files are no longer wanted.
   void note_unwanted() { ++version_; }
+  // That attempt's result will never be the job's, and the next needs the room for its own segments.
+  void abandon_segments(const std::string& token) {
+    abandoned_.insert(token);
+    note_unwanted();
+  }
   void release_files();
   // An earlier coordinator may have recorded that job as done, and then failed before the holders heard.
   void note_inherited(const Job& job);
@@ -87,7 +92,8 @@ class Repairer {
   Lifetime lifetime_;
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
-  Lives untold_;  // done jobs whose holders may not know it
+  std::set<std::string> abandoned_;  // tokens
+  Lives untold_;                     // done jobs whose holders may not know it
   std::map<std::string, Told> told_;
   std::map<std::string, Lost> lost_;          // by life
   std::set<std::string> superseded_;          // those lives whose id another job has had since

@@ -102,6 +102,8 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
     // Whoever lets go of the folder last deletes it.
     const auto release = [&machine, job = order.submission.id, token = order.token](Prepared* prepared) {
       machine.janitor.post([&machine, job, token] { machine.checkpoints.end_attempt(job, token); });
+      for (const std::string& hash : prepared->segments)
+        machine.janitor.post([&machine, hash] { machine.blobs.drop_cached({hash}); });
       machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
     };
     const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);

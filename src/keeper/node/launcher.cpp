@@ -159,11 +159,11 @@ Verdict audit_files(Machine& machine, const Submission& submission, const Prepar
   }
 }
 
-Verdict take_segments(Machine& machine, const Prepared& prepared) {
+Verdict take_segments(Machine& machine, Prepared& prepared) {
   try {
     for (const fs::path& file : read_folder(prepared.folder / "result")) {
       if (const std::string name = file.filename(); name.starts_with(launch::segment_prefix))
-        machine.blobs.adopt(file, name.substr(launch::segment_prefix.size()));
+        machine.blobs.adopt(file, prepared.segments.emplace_back(name.substr(launch::segment_prefix.size())));
     }
     return {};
   } catch (const std::exception& error) {

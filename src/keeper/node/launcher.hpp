@@ -21,6 +21,7 @@ struct Prepared {
   std::vector<SavedPart> salvaged;  // newer versions of some of them
   std::shared_ptr<OutputCapture> output;
   std::uint64_t trace_bytes = 0;  // for each domain
+  Names segments;                 // the hashes of those that it has put in the cache
   Verdict verdict;
 };
 
@@ -48,7 +49,7 @@ enum class Occasion { checkpoint, result, failure };
                                   Occasion occasion);
 
 // Moves the segments that the nodes have written into the cache. Gives Trouble::unfit if that fails.
-[[nodiscard]] Verdict take_segments(Machine& machine, const Prepared& prepared);
+[[nodiscard]] Verdict take_segments(Machine& machine, Prepared& prepared);
 
 // One of this machine's domains.
 struct DomainSlot {

@@ -50,8 +50,10 @@ class WritingTest(StripedCase):
         folder = self.folder("m3")
         eventually("it writes", lambda: any(folder.glob("work/*/result/*segment-*")) or len(self.kept()) > 2)
         os.kill(victim, signal.SIGKILL)
-        self.wait("a")
+        report = self.wait("a")
         self.assert_fetched_right()
+        self.troth("up")
+        eventually("no other segment is kept", lambda: len(self.kept()) == 2 * (1 + len(report["result_segments"])))
 
 
 class CustodyTest(StripedCase):
