@@ -1,4 +1,4 @@
-set(examples fib tree_merge colouring)
+set(examples fib tree_merge colouring knapsack factoring)
 if(TROTH_HAS_COROUTINES)
   list(APPEND examples wavefront salesman)
 endif()

@@ -3,10 +3,12 @@
 
 #include "troth/buffer.hpp"
 #include "troth/error.hpp"
+#include "troth/first_of.hpp"
 #include "troth/future.hpp"
 #include "troth/hints.hpp"
 #include "troth/job.hpp"
 #include "troth/loops.hpp"
+#include "troth/memo.hpp"
 #include "troth/prefetch.hpp"
 #include "troth/processor.hpp"
 #include "troth/promise.hpp"

@@ -1,6 +1,7 @@
 // Every call from the API's templates into the runtime. "Takes" means that a reference changes hands.
 #pragma once
 
+#include <array>
 #include <exception>
 #include <memory>
 #include <string_view>
@@ -68,6 +69,8 @@ void prefetch_values(std::span<Cell* const> cells, const hints& wishes);
 // Takes `value`.
 Cell* new_ready(Parcel* value);
 Cell* new_promise(std::string_view label, place home, SourceLine where);
+// The two futures of a Table.
+std::array<Cell*, 2> new_table();
 // Takes `value`.
 void set_promise(Cell* cell, Parcel* value);
 [[noreturn]] void refuse_second_set(Cell* cell);

@@ -59,10 +59,12 @@ struct Slice {
 };
 
 enum class Role : std::uint8_t {
-  future,   // passed on unread
-  input,    // the task starts once it is set
-  promise,  // whoever holds it must set it
-  spent,    // a promise that has been set
+  future,       // passed on unread
+  input,        // the task starts once it is set
+  later_input,  // of the task that a table is being asked for
+  scope,        // it says whether the task is still needed
+  promise,      // whoever holds it must set it
+  spent,        // a promise that has been set
 };
 
 struct Handle {

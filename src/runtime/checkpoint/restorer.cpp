@@ -152,6 +152,10 @@ void Restorer::submit(Task& task) {
   for (const Handle& handle : task.arguments->handles()) {
     if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
   }
+  // Its key is about to be read.
+  if (task.spec.duty() == Duty::entry && is_cold(*task.arguments) &&
+      BlockStore(context_).pin(*task.arguments))
+    context_.release(*task.arguments);
   warm_or_keep_here(context_, task);
   context_.submit(task, domain_.cut.epoch.load());
 }

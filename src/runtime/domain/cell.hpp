@@ -12,6 +12,7 @@
 #include <atomic>
 #include <compare>
 #include <cstdint>
+#include <mutex>
 
 #include "base/spin_lock.hpp"
 #include "troth/detail/parcel.hpp"
@@ -219,6 +220,14 @@ struct alignas(64) Cell {
       }
     }
     return false;
+  }
+  // Returns false unless it was the newest. Requires: it cannot be freed meanwhile.
+  bool remove_waiter(const runtime::Waiter& waiter) {
+    const std::lock_guard hold(lock);  // Dataflow::announce reads the list
+    std::uintptr_t seen = state.load(std::memory_order_acquire);
+    return waiters_in(seen) == &waiter &&
+           state.compare_exchange_strong(
+               seen, reinterpret_cast<std::uintptr_t>(waiter.next) | (seen & runtime::window_bit));
   }
   bool add_window() {
     std::uintptr_t seen = state.load(std::memory_order_acquire);

@@ -19,6 +19,7 @@
 #include "runtime/domain/error_ledger.hpp"
 #include "runtime/domain/links.hpp"
 #include "runtime/domain/logical_machines.hpp"
+#include "runtime/domain/memos.hpp"
 #include "runtime/domain/outlet.hpp"
 #include "runtime/domain/peer_loads.hpp"
 #include "runtime/domain/resting.hpp"
@@ -99,6 +100,8 @@ struct KindRecord {
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};
 };
 
+using WatchedTasks = SharedSet<ThreadContext, Task*>;
+
 struct Domain {
   // How much address space a domain needs for a budget.
   static std::size_t mapping_bytes(std::size_t budget_bytes, Topology::Shape shape,
@@ -154,6 +157,9 @@ struct Domain {
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
+  std::atomic<bool> has_watched{false};
+  WatchedTasks watched{};  // by their names; see TaskSpec::watched
+  Memos memos{};
 };
 
 inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {

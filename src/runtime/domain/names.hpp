@@ -10,8 +10,7 @@
 namespace troth::runtime {
 
 // The runtime's own kinds come first.
-inline constexpr std::uint32_t forward_kind = 0;  // passes its one input on as its result
-inline constexpr std::uint32_t entry_kind = 1;    // starts the job
+inline constexpr std::uint32_t entry_kind = 1;  // starts the job
 
 std::vector<detail::TaskKind>& task_kinds();
 

@@ -15,6 +15,12 @@ namespace troth::runtime {
 inline constexpr std::uint32_t any_node = UINT32_MAX;
 inline constexpr std::uint32_t any_worker = UINT32_MAX;
 
+inline constexpr std::uint32_t forward_kind =
+    0;  // passes its one input on as its result, unless it has a Duty
+
+// See task/dropping.hpp and task/asks.cpp.
+enum class Duty : std::uint8_t { none, gate, table, ask, entry };
+
 // What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
 struct TaskSpec {
   static constexpr std::uint16_t pinned = 1;
@@ -24,6 +30,11 @@ struct TaskSpec {
   // Its arguments end with what an earlier run did; see task/saved_segment.hpp.
   static constexpr std::uint16_t begun = 128;
   static constexpr std::uint16_t group = 256;  // see job/groups.hpp
+  static constexpr std::uint16_t first_duty = 16;
+  static constexpr std::uint16_t duties = 7 * first_duty;
+  static constexpr std::uint16_t unsure = 0x2000;   // whether it runs at all can depend on timing
+  static constexpr std::uint16_t scoped = 0x4000;   // it has a handle in Role::scope
+  static constexpr std::uint16_t watched = 0x8000;  // by the Sweeper, while it waits for its inputs
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;
@@ -38,6 +49,18 @@ struct TaskSpec {
 
   [[nodiscard]] bool has_given_priority() const { return priority != 0 && rank_bits == 0; }
   [[nodiscard]] bool keeps_worker() const { return (flags & roams) == 0; }
+  [[nodiscard]] Duty duty() const { return static_cast<Duty>((flags & duties) / first_duty); }
+  [[nodiscard]] TaskSpec on_duty(Duty duty) const {
+    TaskSpec spec = *this;
+    spec.kind = forward_kind;
+    spec.flags = (flags & ~duties) | static_cast<std::uint16_t>(duty) * first_duty;
+    return spec;
+  }
+  // As a rank, or the job would count as one that gives priorities.
+  void make_prompt() {
+    priority = INT64_MIN + 1;
+    rank_bits = 1;
+  }
 };
 static_assert(std::has_unique_object_representations_v<TaskSpec>);
 
@@ -59,6 +82,7 @@ struct Coroutine {
   std::uint64_t path_nanoseconds = 0;
   std::uint64_t spawned_nanoseconds = 0;  // the work expected of its children's families
   History history;
+  Cell* scope = nullptr;
 };
 
 struct alignas(64) Task {
@@ -108,6 +132,18 @@ struct alignas(64) Task {
   }
   [[nodiscard]] bool tied_to_node() const {
     return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0;
+  }
+  // Null unless it may be dropped; see task/dropping.hpp.
+  [[nodiscard]] Cell* scope() const {
+    if ((spec.flags & TaskSpec::scoped) == 0) return nullptr;
+    if (coroutine != nullptr && coroutine->scope != nullptr) return coroutine->scope;
+    const std::span<Handle> handles = arguments->handles();
+    return std::ranges::find(handles.rbegin(), handles.rend(), Role::scope, &Handle::role)->cell;
+  }
+  // A scope that is kept gets an empty value.
+  [[nodiscard]] bool is_in_dropped_scope() const {
+    const Cell* const own = scope();
+    return own != nullptr && own->is_set() && own->value_bytes.load(relaxed) != 0;
   }
   [[nodiscard]] std::size_t input_bytes() {
     std::size_t bytes = arguments->total_bytes;

@@ -91,6 +91,18 @@ Parcel* ThreadContext::new_parcel(const detail::ParcelShape& shape) {
   return parcel;
 }
 
+void ThreadContext::copy_body(const Parcel& from, Parcel& to) {
+  to.maker = from.maker;
+  to.maker_kind = from.maker_kind;
+  to.path_nanoseconds = from.path_nanoseconds;
+  if (from.body_bytes <= inline_body_bytes) {
+    std::copy_n(from.body, from.body_bytes, to.body);
+  } else {
+    to.backing = retain(*from.backing);
+    to.body = from.body;
+  }
+}
+
 Parcel* ThreadContext::new_failure(std::string_view message) {
   Parcel* parcel = new_parcel({.body_bytes = message.size()});
   parcel->failed = true;

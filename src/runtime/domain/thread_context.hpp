@@ -60,6 +60,8 @@ class ThreadContext {
   // Its tables are left for the caller to fill. So is a large body, which gets no block here.
   Parcel* new_bare_parcel(const detail::ParcelShape& shape);
   Parcel* new_parcel(const detail::ParcelShape& shape);
+  // Gives a bare parcel the body and the maker of another, whose body is as long.
+  static void copy_body(const Parcel& from, Parcel& to);
   [[gnu::noinline]] Parcel* new_failure(std::string_view message);
   // An unset cell with a new address. Its home is in domain `home`, unless the lease there is all in use.
   Cell& new_cell(DomainIndex home, std::uint32_t references);

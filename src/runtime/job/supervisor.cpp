@@ -88,6 +88,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
             }});
   waves_.on(Inquiry::work, {.answer = [this] { return work(); }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
+  waves_.on(Inquiry::sweep, {.answer = [this] { return Answer{{sweeper_.sweep_all()}}; }});
   // First only the domains that hold one of the program's own promises answer, and then all.
   const auto only_promises = std::make_shared<bool>();
   waves_.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
@@ -247,11 +248,8 @@ void Supervisor::on_quiet(const Answer& answer) {
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
-    const auto fail = [this, stuck](const Answer& found) {
-      domain_.fail(deadlock_message(found.lines, stuck));
-    };
-    return waves_.ask(Inquiry::deadlock, {1}, [this, fail](const Answer& found) {
-      found.lines.empty() ? waves_.ask(Inquiry::deadlock, {0}, fail) : fail(found);
+    return waves_.ask(Inquiry::sweep, {}, [=, this](const Answer& dropped) {
+      dropped.sums[0] != 0 ? look_again() : report_deadlock(stuck);
     });
   }
   if (!finishing()) {
@@ -265,6 +263,15 @@ void Supervisor::on_quiet(const Answer& answer) {
   }
   if (answer.sums[threw] == 0) return finish({});
   error_rounds_.find_unread([this](const UnreadErrors& unread) { finish(unread); });
+}
+
+void Supervisor::report_deadlock(std::uint64_t stuck) {
+  const auto fail = [this, stuck](const Answer& found) {
+    domain_.fail(deadlock_message(found.lines, stuck));
+  };
+  waves_.ask(Inquiry::deadlock, {1}, [this, fail](const Answer& found) {
+    found.lines.empty() ? waves_.ask(Inquiry::deadlock, {0}, fail) : fail(found);
+  });
 }
 
 void Supervisor::start_writing() {

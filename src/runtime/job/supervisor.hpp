@@ -53,6 +53,7 @@ class Supervisor {
 
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
+  Sweeper& sweeper() { return sweeper_; }
   Groups& groups() { return groups_; }
   [[nodiscard]] Instant next_deadline() const {
     return std::min({next_wave_, next_look_, stall_breaker_.next_deadline()});
@@ -69,6 +70,7 @@ class Supervisor {
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
+  void report_deadlock(std::uint64_t stuck);
   void start_writing();
   void drop_result();
   void finish(const UnreadErrors& unread);
@@ -85,6 +87,7 @@ class Supervisor {
   StallBreaker stall_breaker_;
   ResultWriter writer_;
   ErrorRounds error_rounds_;
+  Sweeper sweeper_{context_};
   Groups groups_{context_, host_};
   GroupEnding ending_{context_, host_};
   Duration path_{};

@@ -83,6 +83,7 @@ void Agent::step(bool by_worker) {
     Spills(context_).give_up_if_in_the_way();
     budget_watch_.tend(now);
     if (restorer_.done()) supervisor_.error_rounds().tend();
+    if (restorer_.done()) supervisor_.sweeper().tend();
     domain.network_bytes.set(static_cast<std::int64_t>(messenger_.traffic().bytes_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.

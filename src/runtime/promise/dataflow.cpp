@@ -77,7 +77,7 @@ void Dataflow::route(Task& task) const {
   } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
     // Its children would inherit these.
     task.spec.place = anywhere();
-    task.spec.flags &= TaskSpec::roams | TaskSpec::begun;
+    task.spec.flags &= ~(TaskSpec::routed | TaskSpec::group);
   } else if ((task.spec.flags & TaskSpec::routed) != 0) {
     start = domain().locate(task.spec.team, task.spec.place);
     // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.
@@ -112,10 +112,30 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
     uplink.claim_is_due.store(true);
 }
 
+void Dataflow::enrol(Task& task) {
+  follow_scope(task);
+  if (task.spec.duty() == Duty::entry && !is_cold(*task.arguments)) {
+    if (Cell* const known = domain().memos.find_or_add(*this, *task.arguments)) release(*known);
+  }
+  if ((task.spec.flags & TaskSpec::watched) == 0) return;
+  if (!domain().has_watched.load(relaxed)) domain().has_watched.store(true, relaxed);
+  domain().watched.lock(*this, task.spec.name)->insert(&task);
+}
+
+void Dataflow::follow_scope(const Task& task) {
+  Cell* const scope = task.scope();
+  if (scope != nullptr && scope->away && !scope->is_set()) want(*scope, task.spec.priority);
+}
+
+void Dataflow::stop_watching(Task& task) { domain().watched.lock(*this, task.spec.name)->erase(&task); }
+
 void Dataflow::admit(Task& task, Epoch epoch) {
   // A task that may have begun must not be withheld by a later attempt.
   if ((task.spec.flags & TaskSpec::group) != 0 && !is_withheld(domain(), task.spec)) [[unlikely]] {
     task.spec.flags &= ~TaskSpec::group;
+  }
+  if ((task.spec.flags & (TaskSpec::duties | TaskSpec::scoped)) != 0) [[unlikely]] {
+    enrol(task);
   }
   thread_.unfinished.add(1);
   task.result->producer = &task;
@@ -172,6 +192,9 @@ void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
 }
 
 void Dataflow::make_ready(Task& task) {
+  if ((task.spec.flags & TaskSpec::watched) != 0) [[unlikely]] {
+    stop_watching(task);
+  }
   task.ready_at = domain().microseconds.load(std::memory_order_relaxed);
   if (domain().store.is_used.load(std::memory_order_relaxed)) read_ahead_for(*this, task);
   Task* queued = &task;

@@ -8,7 +8,10 @@ namespace {
 
 void apply_hints(TaskSpec& spec, const hints& wishes) {
   // The two extremes are the runtime's own.
-  if (wishes.priority) spec.priority = std::clamp(*wishes.priority, INT64_MIN + 1, INT64_MAX - 1);
+  if (wishes.priority) {
+    spec.priority = std::clamp(*wishes.priority, INT64_MIN + 1, INT64_MAX - 1);
+    spec.rank_bits = 0;
+  }
   if (wishes.team.count != 0) {
     spec.team = spec.team.divided(wishes.team);
     spec.place = anywhere();
@@ -168,8 +171,56 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   const Effect effect(*this, arguments);
   meter_.stamp_spawn(arguments, children_);
   if (recorder_.active()) recorder_.effect(kind, arguments);
-  Task& child = allocate_task(task_->spec, arguments);
-  derive(child.spec, kind, wishes, where);
+  const bool is_usual =
+      (task_->spec.flags & TaskSpec::unsure) == 0 &&
+      (wishes == nullptr || (!wishes->droppable && wishes->manner == detail::Manner::usual));
+  if (is_usual || is_muted()) [[likely]] {
+    return make_child<true>(kind, arguments, wishes, where);
+  }
+  return make_unusual_child(kind, arguments, wishes, where);
+}
+
+Cell* Worker::make_unusual_child(std::uint32_t kind, Parcel& arguments, const hints* wishes,
+                                 detail::SourceLine where) {
+  constexpr hints none;
+  return make_child<false>(kind, arguments, wishes != nullptr ? wishes : &none, where);
+}
+
+// Others may need a table's task, and a group leaves with nothing unset, so neither is in any scope.
+Task& Worker::allocate_unusual(TaskSpec spec, Parcel& arguments, const hints& wishes) {
+  const auto has = [&](Role role) {
+    return std::ranges::count(arguments.handles(), role, &Handle::role) != 0;
+  };
+  spec.flags |= wishes.droppable ? TaskSpec::unsure : task_->spec.flags & TaskSpec::unsure;
+  Cell* scope = nullptr;
+  if (wishes.manner == detail::Manner::ask) {
+    for (Handle& handle : arguments.handles()) {
+      if (handle.role == Role::input) handle.role = Role::later_input;
+    }
+  } else if (!is_withheld(domain(), spec)) {
+    const bool has_own = wishes.droppable && !has(Role::promise);
+    scope = has_own ? &new_cell(domain().index, 1) : task_->scope();  // that reference is for the gate
+    if (has_own && has(Role::input)) spec.flags |= TaskSpec::watched;
+  }
+  if (scope == nullptr) return allocate_task(spec, arguments);
+  retain(*scope);
+  spec.flags |= TaskSpec::scoped;
+  return allocate_task(spec, with_scope(*this, arguments, *scope));
+}
+
+template <bool is_usual>
+Cell* Worker::make_child(std::uint32_t kind, Parcel& given, const hints* wishes, detail::SourceLine where) {
+  Task* made = nullptr;
+  if constexpr (is_usual) {
+    made = &allocate_task(task_->spec, given);
+    derive(made->spec, kind, wishes, where);
+  } else {
+    TaskSpec spec = task_->spec;
+    derive(spec, kind, wishes, where);
+    made = &allocate_unusual(spec, given, *wishes);
+  }
+  Task& child = *made;
+  const Parcel& arguments = *child.arguments;
   take_handles(child);
   if (is_muted()) {
     free_task(child);
@@ -177,6 +228,11 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   }
   route(child);
   placer_.place(*task_, child, wishes);
+  if constexpr (!is_usual) {
+    if (wishes->droppable && !wishes->priority) placer_.put_in_turn(task_->spec, child.spec);
+    if (wishes->manner == detail::Manner::prompt) child.spec.make_prompt();
+    if (wishes->manner == detail::Manner::ask) turn_into_ask(child);
+  }
   if (child.start_domain != domain().index) [[unlikely]] {
     if (domain().budget.is_backlogged()) reservation_.await_transport();
     if (arguments.total_bytes >= Budget::notable_bytes) {
@@ -186,6 +242,15 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
     }
   }
   reservation_.note_spawn(*task_, children_);
+  if (!is_usual && child.scope() != nullptr && child.scope() != task_->scope()) {
+    Cell& shown = make_cell(domain().index, 2);
+    child.result = &new_cell(child.start_domain, 2);
+    const GateCells cells{shown, *child.result, *child.scope()};
+    const TaskSpec spec = child.spec;
+    submit(child, epoch_);
+    admit_gate(*this, spec, Duty::gate, cells, epoch_, task_->scope());
+    return &shown;
+  }
   Cell& result = make_cell(child.start_domain, 2);
   placer_.note_result(child, result);
   child.result = &result;
@@ -238,6 +303,13 @@ Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine
   set_origin(cell, child_name(task_->spec.name, children_++), task_->spec.kind, site_of(where), label);
   task_->hold(*cell.origin);
   return &cell;
+}
+
+std::array<Cell*, 2> Worker::new_table() {
+  Parcel nothing;
+  const Effect effect(*this, nothing);
+  if (recorder_.active()) recorder_.effect(0, nothing);
+  return make_table();
 }
 
 void Worker::budget_for_set(const Cell& cell, Parcel& value) {

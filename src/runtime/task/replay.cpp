@@ -53,6 +53,7 @@ bool Worker::rehearse(const TaskSpec& spec, History& script, Resolver& resolver,
   Task& task = play(spec, recorder_.begin_replay(script, resolver, &prop), prop,
                     kinds_[spec.kind].coroutine ? &coroutine : nullptr);
   if (coroutine.frame != nullptr) coroutine.frame->handle.destroy();
+  if (coroutine.scope != nullptr) release(*coroutine.scope);
   const bool threw = returned_value_ != nullptr && returned_value_->failed;
   end_segment();
   discard_outcome();

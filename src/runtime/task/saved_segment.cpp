@@ -79,15 +79,7 @@ void SavedSegment::make_parcel(const Parcel& model) {
   parcel_ = context_.new_bare_parcel({handles_.size(), buffers_.size(), model.body_bytes, buffer_bytes});
   std::ranges::copy(handles_, parcel_->handles().begin());
   std::ranges::copy(buffers_, parcel_->buffers().begin());
-  parcel_->maker = model.maker;
-  parcel_->maker_kind = model.maker_kind;
-  parcel_->path_nanoseconds = model.path_nanoseconds;
-  if (model.body_bytes <= inline_body_bytes) {
-    std::copy_n(model.body, model.body_bytes, parcel_->body);
-  } else {
-    parcel_->backing = ThreadContext::retain(*model.backing);
-    parcel_->body = model.body;
-  }
+  ThreadContext::copy_body(model, *parcel_);
 }
 
 // It has not spilled since, so it has only grown at its end.

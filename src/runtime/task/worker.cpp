@@ -219,7 +219,8 @@ void Worker::prefetch_further(Task& task) {
   if (task.coroutine != nullptr) {
     meter_.depend_on(task.coroutine->path_nanoseconds);
     if (continue_coroutine(task)) finish(task);
-  } else if (pin_all(task, task.waiters())) {
+  } else if (((task.spec.flags & TaskSpec::scoped) == 0 || !drop_if_unneeded(task)) &&
+             pin_all(task, task.waiters())) {
     start(task);
   }
   task_ = nullptr;
@@ -228,6 +229,45 @@ void Worker::prefetch_further(Task& task) {
   meter_.end();
   recent_copies_.after_task(meter_.usual_nanoseconds() < long_task_nanoseconds);
   reservation_.end(kind);
+}
+
+// One that had begun before a restore may have set its promises already.
+bool Worker::drop_if_unneeded(Task& task) {
+  if (!task.is_in_dropped_scope() || task.pins_on_wake || (task.spec.flags & TaskSpec::begun) != 0)
+    return false;
+  follow_epoch();
+  drop_task(*this, task, epoch_);
+  return true;
+}
+
+// For a coroutine that has been claimed, and is about to resume.
+bool Worker::destroy_if_unneeded(Task& task) {
+  Coroutine& coroutine = *task.coroutine;
+  follow_scope(task);
+  const History::Store* const store = coroutine.history.store;
+  if (store != nullptr && store->begun != nullptr) return false;
+  // The scope may have been dropped since this segment's epoch.
+  if (!is_dropped_value(*coroutine.awaited) &&
+      (!task.is_in_dropped_scope() || domain().cut.epoch.load(std::memory_order_acquire) != epoch_))
+    return false;
+  unpin(*coroutine.waiter.cell, *std::exchange(coroutine.awaited, nullptr));
+  std::exchange(coroutine.frame, nullptr)->handle.destroy();
+  release_deferred();
+  discard_outcome();
+  returned_value_ = &new_dropped_value(*this);
+  return true;
+}
+
+void Worker::do_duty(Task& task) {
+  if (task.spec.duty() == Duty::ask) return answer(task);
+  if (task.spec.duty() == Duty::entry) {
+    domain().memos.remove(*this, *task.arguments);
+    returned_value_ = new_parcel({});
+  } else {
+    returned_value_ = retain(*task.inputs()[0]);
+    set(guarded_scope(task), is_dropped_value(*returned_value_) ? new_dropped_value(*this) : *new_parcel({}),
+        epoch_, 0);
+  }
 }
 
 void Worker::start(Task& task) {
@@ -241,7 +281,9 @@ void Worker::start(Task& task) {
     if (input->failed && failure == nullptr) failure = input;
   }
   meter_.note_start(task);
-  if (failure != nullptr) {
+  if (task.spec.duty() != Duty::none) [[unlikely]] {
+    do_duty(task);
+  } else if (failure != nullptr) {
     returned_value_ = retain(*failure);
   } else if (task.spec.kind == forward_kind) {
     returned_value_ = retain(*task.inputs()[0]);
@@ -335,6 +377,7 @@ bool Worker::should_give_way() const {
     }
     if (!pin_all(task, {&coroutine.waiter, 1})) return false;
     claim(task, true);
+    if ((task.spec.flags & TaskSpec::unsure) != 0 && destroy_if_unneeded(task)) return true;
     // The segment may drop the future, and a home's value with it, but only after it has decoded the value.
     Parcel& value = *coroutine.awaited;
     meter_.depend_on(value.path_nanoseconds);
@@ -389,6 +432,7 @@ void Worker::finish(Task& task) {
     if (task.spec.keeps_worker()) residents_.remove(*task.coroutine, task.spec.kind);
     recorder_.discard(task.coroutine->history);
     if (HandleOrder* const order = task.coroutine->handle_order) order->destroy(*this);
+    if (Cell* const scope = task.coroutine->scope) release(*scope);
     deallocate(std::exchange(task.coroutine, nullptr), sizeof(Coroutine));
   }
   Cell& result = *task.result;

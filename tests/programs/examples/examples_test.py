@@ -80,6 +80,21 @@ class Examples(JobTest):
             self.assertEqual(length, sum(distance[a][b] for a, b in zip(tour, tour[1:])))
             self.assertEqual(sorted(tour), [0, *range(size)])
 
+    def test_knapsack(self) -> None:
+        draw = random.Random(5)
+        items = [(draw.randrange(1, 60), draw.randrange(100)) for _ in range(60)]
+        best = [0] * 501
+        for weight, worth in items:
+            best = [max(own, best[room - weight] + worth if room >= weight else 0) for room, own in enumerate(best)]
+        for shape in SHAPES:
+            result = self.result_of(shape, [BUILD / "bin/knapsack", 500, *(n for item in items for n in item)])
+            self.assertEqual(int(result), best[-1])
+
+    def test_factoring(self) -> None:
+        for shape in SHAPES:
+            for number, least in ((3_000_017 * 1_000_000_007, 3_000_017), (1_000_000_007, 1_000_000_007)):
+                self.assertEqual(self.result_of(shape, [BUILD / "bin/factoring", number]), str(least))
+
     def test_colouring(self) -> None:
         draw = random.Random(4)
         edges = [(vertex, int(vertex * draw.random() ** 2)) for vertex in range(1, 3000) for _ in range(5)]

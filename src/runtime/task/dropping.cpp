@@ -1,0 +1,111 @@
+#include "runtime/task/dropping.hpp"
+
+#include "runtime/task/cut.hpp"
+
+namespace troth::runtime {
+namespace {
+
+using namespace std::string_view_literals;
+
+// No exception's message has a null character.
+constexpr std::string_view dropped_text = "the task was dropped, since nobody could read its result\0"sv;
+constexpr std::size_t most_swept_at_once = 2048;
+
+bool has_no_reader(const Task& gate) {
+  return !gate.result->away && (gate.result->references.load(std::memory_order_acquire) & ~linked_bit) == 1;
+}
+
+// Returns true if the task then waits for nothing, and so is the caller's. Otherwise it may become ready with
+// an input unset, which does no harm since it is dropped before it reads any.
+bool stop_waiting(Task& task) {
+  std::uint32_t removed = 0;
+  const std::span<Waiter> waiters = task.waiters();
+  for (auto waiter = waiters.rbegin(); waiter != waiters.rend(); ++waiter)
+    removed += waiter->cell->remove_waiter(*waiter) ? 1 : 0;
+  return removed != 0 && task.missing.fetch_sub(removed, std::memory_order_acq_rel) == removed;
+}
+
+}  // namespace
+
+void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch epoch, Cell* outer) {
+  Parcel& arguments = *flow.new_parcel({.handles = outer != nullptr ? 3U : 2U});
+  arguments.handles()[0] = {&cells.input, Role::input};
+  arguments.handles()[1] = {&cells.scope, Role::future};
+  spec.flags = TaskSpec::watched;
+  if (outer != nullptr) {
+    ThreadContext::retain(*outer);
+    arguments.handles()[2] = {outer, Role::scope};
+    spec.flags |= TaskSpec::scoped;
+  }
+  spec.make_prompt();
+  Task& gate = flow.new_task(spec.on_duty(duty), arguments);
+  gate.result = &cells.result;
+  flow.admit(gate, epoch);
+}
+
+Parcel& with_scope(ThreadContext& context, Parcel& arguments, Cell& scope) {
+  std::size_t buffer_bytes = 0;
+  for (const Slice& slice : arguments.buffers()) buffer_bytes += slice.size;
+  Parcel& longer = *context.new_bare_parcel(
+      {arguments.handle_count + std::size_t{1}, arguments.buffer_count, arguments.body_bytes, buffer_bytes});
+  const auto take = [](auto& entry) { return std::exchange(entry, {}); };
+  *std::ranges::transform(arguments.handles(), longer.handles().begin(), take).out = {&scope, Role::scope};
+  std::ranges::transform(arguments.buffers(), longer.buffers().begin(), take);
+  ThreadContext::copy_body(arguments, longer);
+  context.release(arguments);
+  return longer;
+}
+
+Parcel& new_dropped_value(ThreadContext& context) { return *context.new_failure(dropped_text); }
+
+bool is_dropped_value(const Parcel& value) { return value.failed && message_of(value) == dropped_text; }
+
+void drop_task(Dataflow& flow, Task& task, Epoch epoch) {
+  let_go_of(flow, task, epoch);
+  const auto fail = [&](Cell& cell) { flow.set(cell, new_dropped_value(flow), epoch, task.spec.priority); };
+  if (task.spec.duty() != Duty::none) fail(guarded_scope(task));
+  if (task.spec.duty() == Duty::table) fail(*task.waiters().front().cell);  // which nobody else would set
+  for (const Handle& handle : task.arguments->handles()) {
+    if (handle.role == Role::promise && handle.cell != nullptr) fail(*handle.cell);
+  }
+  fail(*task.result);
+  flow.free_task(task);
+}
+
+// A release carries no epoch. If another domain may be in the next one already, a reader that is gone there
+// may still be in the checkpoint.
+bool Sweeper::may_drop() const { return domain_.cut.epoch.load() > domain_.cut.keep_through.load(); }
+
+void Sweeper::tend() {
+  if (!domain_.has_watched.load(relaxed) || !may_drop()) return;
+  Counts counts;
+  for (std::size_t left = WatchedTasks::shard_count; left != 0 && counts.seen < most_swept_at_once; --left)
+    sweep(next_shard_++, false, counts);
+}
+
+std::size_t Sweeper::sweep_all() {
+  if (!domain_.has_watched.load(relaxed)) return 0;
+  if (!may_drop()) return 1;
+  Counts counts;
+  for (std::size_t shard = 0; shard < WatchedTasks::shard_count; ++shard) sweep(shard, true, counts);
+  return counts.unneeded;
+}
+
+void Sweeper::sweep(std::size_t shard, bool closes_tables, Counts& counts) {
+  std::vector<Task*> unneeded;
+  erase_if(*domain_.watched.lock(flow_, shard), [&](Task* task) {
+    ++counts.seen;
+    const Duty duty = task->spec.duty();
+    const bool goes = (task->is_in_dropped_scope() || (duty != Duty::none && has_no_reader(*task)) ||
+                       (duty == Duty::table && closes_tables)) &&
+                      stop_waiting(*task);
+    if (goes) unneeded.push_back(task);
+    return goes;
+  });
+  // The set's order depends on addresses.
+  std::ranges::sort(unneeded, {}, [](const Task* task) { return task->result->address.slot; });
+  counts.unneeded += unneeded.size();
+  for (Task* const task : unneeded) drop_task(flow_, *task, domain_.cut.epoch.load());
+}
+
+}  // namespace troth::runtime

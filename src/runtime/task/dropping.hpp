@@ -1,0 +1,62 @@
+// Work that nobody can read is dropped.
+//
+// A droppable task and all that it spawns are a *scope*. They were given no promise, so nothing of theirs can
+// be seen except through that task's result. That passes through a *gate*: a task of the runtime's own, which
+// stays with the future that the spawner got. If the gate is still waiting when it has the last handle on
+// that future, it is dropped, and that sets the scope's promise to an error. Every task of the scope has a
+// handle on this promise, and is dropped in turn. A gate that runs sets it to a value, and the rest runs on.
+//
+// To a checkpoint, a task that is dropped has run and failed. journal/memo-and-dropping.md has the
+// alternatives.
+#pragma once
+
+#include "runtime/promise/dataflow.hpp"
+
+namespace troth::runtime {
+
+// The gate takes one reference to each.
+struct GateCells {
+  Cell& result;
+  Cell& input;
+  Cell& scope;
+};
+// `outer` is the scope that the spawner is in, if any.
+void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch epoch,
+                Cell* outer = nullptr);
+inline Cell& guarded_scope(Task& gate) { return *gate.arguments->handles()[1].cell; }
+
+// Takes the arguments and a reference to `scope`, and returns both in one parcel.
+Parcel& with_scope(ThreadContext& context, Parcel& arguments, Cell& scope);
+
+// What a dropped task gives its readers. No task can catch it.
+Parcel& new_dropped_value(ThreadContext& context);
+bool is_dropped_value(const Parcel& value);
+
+// Requires: the task has not begun, is in no queue or list, and the domain has reached `epoch`.
+void drop_task(Dataflow& flow, Task& task, Epoch epoch);
+
+// For the housekeeper. It drops the gates that nobody reads, and their tasks if those are waiting for inputs.
+class Sweeper {
+ public:
+  explicit Sweeper(Dataflow& flow) : flow_(flow), domain_(flow.domain()) {}
+
+  // Looks at a few thousand.
+  void tend();
+  // For a quiet job. It looks at all, and closes every table. Returns how many it dropped or had to put off.
+  std::size_t sweep_all();
+
+ private:
+  struct Counts {
+    std::size_t seen = 0;
+    std::size_t unneeded = 0;
+  };
+
+  [[nodiscard]] bool may_drop() const;
+  void sweep(std::size_t shard, bool closes_tables, Counts& counts);
+
+  Dataflow& flow_;
+  Domain& domain_;
+  std::size_t next_shard_ = 0;
+};
+
+}  // namespace troth::runtime

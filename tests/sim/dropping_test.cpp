@@ -1,0 +1,140 @@
+// Droppable work is skipped once nobody can read it, and never before.
+#include "scenario.hpp"
+
+namespace troth::sim {
+namespace {
+
+namespace dropping {
+
+using Word = std::uint64_t;
+constexpr hints droppable{.droppable = true};
+
+Word next_word(Word word) {
+  spend(300us);
+  return word + 1;
+}
+Word long_step(Word word) {
+  spend(200ms);
+  return word + 1;
+}
+bool is_three(Word word) { return word == 3; }
+Word index_of(std::optional<found<Word>> first) { return first ? first->index : 999; }
+
+template <auto Trial, Word Count>
+future<Word> trials(const Arguments& /*unused*/) {
+  std::vector<future<Word>> all;
+  for (Word word = 0; word < Count; ++word) all.push_back(spawn<Trial>(droppable, word));
+  return spawn<index_of>(first_of<is_three>(std::move(all)));
+}
+
+template <auto Root>
+Program giving(Word result) {
+  Program program = program_of<Root>(result, 200);
+  program.counts_tasks = false;
+  return program;
+}
+
+void run_under_faults(std::uint64_t seeds, const Program& program) {
+  run_seeds(seeds, often_restored(3), program);
+  run_seeds(1, seeds, [&](std::uint64_t seed) { return simulate(hostile_settings(seed, true), program); });
+}
+
+TEST(Dropping, FewTrialsRunAfterTheFirstThatIsGood) {
+  for (const std::uint32_t domains : {1, 4}) {
+    const Probes probes =
+        run_seeds(4, {.domains = domains, .shape = {1, 1}}, giving<trials<long_step, 64>>(2));
+    EXPECT_LE(probes[Probe::work_us], 4 * domains * 5 * 201'000) << domains;
+  }
+}
+
+Word later_ones_sooner(Word word) {
+  spend((8 - word) * 1ms);
+  if (word == 6) throw std::runtime_error("it comes after the first that is good");
+  return word >= 4 ? 3 : 0;
+}
+
+TEST(Dropping, FirstOfGoesByIndex) {
+  run_under_faults(8, giving<trials<later_ones_sooner, 8>>(4));
+  run_seeds(2, unruly(2), giving<trials<later_ones_sooner, 3>>(999));
+  run_seeds(1, unruly(2), giving<trials<later_ones_sooner, 0>>(999));
+}
+
+// All that follow never end unless they are dropped.
+future<Word> wander(Word word, Word step) {
+  spend(2ms);
+  if (word < 3 && step == 4) return spawn<next_word>(word);
+  return spawn<wander>({.place = on_machine(step)}, word, step + 1);
+}
+future<Word> tail_calls(Word word) { return wander(word, 0); }
+
+void pass_on(promise<Word> to, Word word) { to.set_value(word); }
+
+task<Word> retries(Word word) {
+  for (;;) {
+    try {
+      promise<Word> relayed;
+      const future<Word> result = relayed.get_future();
+      spawn<pass_on>(pinned_to(word), std::move(relayed), wander(word, 0));
+      co_return co_await result;
+    } catch (const error&) {
+      violation("a task saw that another was dropped");
+    }
+  }
+}
+
+Word unchanged(Word word) { return word; }
+future<Word> nested(Word word) { return spawn<unchanged>(spawn<retries>(droppable, word)); }
+
+TEST(Dropping, WhatATaskSpawnsGoesWithIt) { run_under_faults(20, giving<trials<tail_calls, 5>>(2)); }
+TEST(Dropping, ACoroutineIsDestroyedAndSeesNoError) { run_under_faults(20, giving<trials<retries, 5>>(2)); }
+TEST(Dropping, AnInnerScopeGoesWithTheOuter) { run_under_faults(20, giving<trials<nested, 5>>(2)); }
+
+Word unread_chain(const Arguments& /*unused*/) {
+  future<Word> link = ready<Word>(0);
+  for (int count = 0; count < 40; ++count) link = spawn<long_step>(droppable, link);
+  return 7;
+}
+
+TEST(Dropping, AChainGoesFromItsEnd) {
+  EXPECT_LE(run_seeds(4, unruly(1), giving<unread_chain>(7))[Probe::work_us], 4 * 201'000);
+}
+
+// It holds the future unread for a while, on one machine after another.
+future<Word> carry(const future<Word>& held, Word hops) {
+  spend(500us);
+  return hops == 0 ? spawn<unchanged>(held) : spawn<carry>(pinned_to(hops), held, hops - 1);
+}
+std::vector<future<Word>> start_more() { return {wander(2, 0)}; }
+future<Word> first_in(const std::vector<future<Word>>& futures) { return futures.front(); }
+
+future<Word> needed_work(const Arguments& /*unused*/) {
+  promise<Word> outside;
+  const future<Word> set_by_a_droppable = outside.get_future();
+  spawn<pass_on>(droppable, std::move(outside), wander(0, 0));
+  return spawn<add_up>(std::vector{set_by_a_droppable, carry(spawn<tail_calls>(droppable, Word{1}), 12),
+                                   spawn<first_in>(spawn<start_more>(droppable))});
+}
+
+TEST(Dropping, WhatCanStillBeReadRuns) { run_under_faults(30, giving<needed_work>(6)); }
+
+future<Word> ask_in_passing(const memo& table, Word word) {
+  return spawn<add_up>(std::vector{table.spawn<tail_calls>(Word{2}), wander(word, 0)});
+}
+
+task<Word> shared_with_the_dropped(Arguments /*unused*/) {
+  const memo table;
+  future<Word> unwanted = spawn<ask_in_passing>(droppable, table, Word{9});
+  co_await spawn<next_word>(Word{0});
+  unwanted = {};
+  co_await wander(0, 2);
+  co_return co_await table.spawn<tail_calls>(Word{2});
+}
+
+TEST(Dropping, ATablesTaskOutlivesWhoeverAskedFirst) {
+  run_under_faults(20, giving<shared_with_the_dropped>(3));
+}
+
+}  // namespace dropping
+
+}  // namespace
+}  // namespace troth::sim
