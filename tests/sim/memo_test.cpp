@@ -71,7 +71,7 @@ TEST(Memo, EntriesOutliveRestores) {
 }
 
 TEST(Memo, AnswersAreRightUnderEveryFault) {
-  run_seeds(1, 60, [](std::uint64_t seed) {
+  run_seeds(1, 120, [](std::uint64_t seed) {
     const std::array programs{program_of<grid<paths, 7>>(paths_of(7), 120),
                               program_of<grid<paths, 6, 8192>>(paths_of(6), 90),
                               program_of<grid<paths_in_turn, 6>>(paths_of(6), 50)};

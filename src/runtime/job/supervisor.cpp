@@ -88,7 +88,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
             }});
   waves_.on(Inquiry::work, {.answer = [this] { return work(); }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
-  waves_.on(Inquiry::sweep, {.answer = [this] { return Answer{{sweeper_.sweep_all()}}; }});
+  waves_.on(Inquiry::tables, {.answer = [this] { return Answer{{sweeper_.close_tables() ? 1U : 0U}}; }});
   // First only the domains that hold one of the program's own promises answer, and then all.
   const auto only_promises = std::make_shared<bool>();
   waves_.on(Inquiry::deadlock, {[=](const Words& question) { *only_promises = question.at(0) != 0; },
@@ -131,7 +131,7 @@ std::optional<Answer> Supervisor::when_idle() {
   const bool idle = is_idle() && stage != Checkpoints::Stage::saving && exchange_.idle() &&
                     !balancer_.offers().any() && !room_is_coming && !domain.store.is_active() &&
                     domain.failure_state.load() == 0;
-  if (!idle) return std::nullopt;
+  if (!idle || !sweeper_.is_settled()) return std::nullopt;
   const std::uint64_t deferred = domain.uplink.deferred();
   return Answer{{messenger_.sent(), messenger_.received(),
                  static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
@@ -248,7 +248,7 @@ void Supervisor::on_quiet(const Answer& answer) {
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
-    return waves_.ask(Inquiry::sweep, {}, [=, this](const Answer& dropped) {
+    return waves_.ask(Inquiry::tables, {}, [=, this](const Answer& dropped) {
       dropped.sums[0] != 0 ? look_again() : report_deadlock(stuck);
     });
   }

@@ -14,7 +14,7 @@ enum class Inquiry : std::uint8_t {
   work,
   cancel,
   totals,
-  sweep,
+  tables,
   deadlock,
   give_up,
   // Errors that no task read: job/unread_errors.hpp.

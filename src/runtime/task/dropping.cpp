@@ -76,35 +76,37 @@ void drop_task(Dataflow& flow, Task& task, Epoch epoch) {
 // may still be in the checkpoint.
 bool Sweeper::may_drop() const { return domain_.cut.epoch.load() > domain_.cut.keep_through.load(); }
 
-void Sweeper::tend() {
+void Sweeper::tend() { sweep(most_swept_at_once, false); }
+
+bool Sweeper::is_settled() {
+  const std::size_t before = dropped_;
+  sweep(SIZE_MAX, false);
+  return dropped_ == before;
+}
+
+bool Sweeper::close_tables() {
+  sweep(SIZE_MAX, true);
+  return std::exchange(dropped_, 0) != 0 || (domain_.has_watched.load(relaxed) && !may_drop());
+}
+
+void Sweeper::sweep(std::size_t most, bool closes_tables) {
   if (!domain_.has_watched.load(relaxed) || !may_drop()) return;
-  Counts counts;
-  for (std::size_t left = WatchedTasks::shard_count; left != 0 && counts.seen < most_swept_at_once; --left)
-    sweep(next_shard_++, false, counts);
-}
-
-std::size_t Sweeper::sweep_all() {
-  if (!domain_.has_watched.load(relaxed)) return 0;
-  if (!may_drop()) return 1;
-  Counts counts;
-  for (std::size_t shard = 0; shard < WatchedTasks::shard_count; ++shard) sweep(shard, true, counts);
-  return counts.unneeded;
-}
-
-void Sweeper::sweep(std::size_t shard, bool closes_tables, Counts& counts) {
   std::vector<Task*> unneeded;
-  erase_if(*domain_.watched.lock(flow_, shard), [&](Task* task) {
-    ++counts.seen;
+  std::size_t seen = 0;
+  const auto take = [&](Task* task) {
+    ++seen;
     const Duty duty = task->spec.duty();
-    const bool goes = (task->is_in_dropped_scope() || (duty != Duty::none && has_no_reader(*task)) ||
-                       (duty == Duty::table && closes_tables)) &&
-                      stop_waiting(*task);
-    if (goes) unneeded.push_back(task);
-    return goes;
-  });
+    const bool is_unneeded = task->is_in_dropped_scope() || (duty != Duty::none && has_no_reader(*task)) ||
+                             (duty == Duty::table && closes_tables);
+    if (!is_unneeded || !stop_waiting(*task)) return false;
+    unneeded.push_back(task);
+    return true;
+  };
+  for (std::size_t left = WatchedTasks::shard_count; left != 0 && seen < most; --left)
+    erase_if(*domain_.watched.lock(flow_, next_shard_++), take);
   // The set's order depends on addresses.
   std::ranges::sort(unneeded, {}, [](const Task* task) { return task->result->address.slot; });
-  counts.unneeded += unneeded.size();
+  dropped_ += unneeded.size();
   for (Task* const task : unneeded) drop_task(flow_, *task, domain_.cut.epoch.load());
 }
 

@@ -42,21 +42,19 @@ class Sweeper {
 
   // Looks at a few thousand.
   void tend();
-  // For a quiet job. It looks at all, and closes every table. Returns how many it dropped or had to put off.
-  std::size_t sweep_all();
+  // Looks at all, so that nothing starts in a job that seems quiet. Returns true if it dropped none.
+  bool is_settled();
+  // For a job that would otherwise be deadlocked. Returns true if anything was dropped since the last call.
+  bool close_tables();
 
  private:
-  struct Counts {
-    std::size_t seen = 0;
-    std::size_t unneeded = 0;
-  };
-
   [[nodiscard]] bool may_drop() const;
-  void sweep(std::size_t shard, bool closes_tables, Counts& counts);
+  void sweep(std::size_t most, bool closes_tables);
 
   Dataflow& flow_;
   Domain& domain_;
   std::size_t next_shard_ = 0;
+  std::size_t dropped_ = 0;
 };
 
 }  // namespace troth::runtime
