@@ -47,6 +47,28 @@ TEST(Dropping, FewTrialsRunAfterTheFirstThatIsGood) {
   }
 }
 
+Word first_steps_done = 0;
+
+void step_of(Word trial) {
+  spend(5ms);
+  expect(trial == 0 || first_steps_done == 8, "priority 0 came after priority 1");
+  if (trial == 0) ++first_steps_done;
+}
+void steps_of(Word trial) {
+  for (int count = 0; count < 8; ++count) spawn<step_of>({.pinned = true}, trial);
+}
+
+task<Word> numbered_from_zero(Arguments /*unused*/) {
+  spawn<steps_of>({.priority = 0, .place = on_machine(1), .pinned = true}, Word{0});
+  co_await spawn<next_word>(pinned_to(0), Word{0});
+  spawn<steps_of>({.priority = 1, .place = on_machine(1), .pinned = true}, Word{1});
+  co_return 0;
+}
+
+TEST(Dropping, TrialZeroKeepsItsPriorityOnAnotherMachine) {
+  run_seeds(1, {.domains = 2, .shape = {1, 1}}, giving<numbered_from_zero>(0));
+}
+
 Word later_ones_sooner(Word word) {
   spend((8 - word) * 1ms);
   if (word == 6) throw std::runtime_error("it comes after the first that is good");

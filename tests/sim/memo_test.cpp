@@ -47,6 +47,7 @@ constexpr Word states(Word side) { return side * side + 2 * side; }
 
 Program about(Program program) {
   program.counts_tasks = false;
+  program.ample_bytes = 4 << 20;  // keys stay in memory
   return program;
 }
 

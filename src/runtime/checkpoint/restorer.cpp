@@ -37,6 +37,8 @@ void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) 
   waves_.on(Inquiry::settle, {.begin = [this](const Words&) {
               messenger_.flush();
               claims_.settle();
+              list_entries(loader_.loaded().tasks);
+              list_entries(loader_.loaded().spread_tasks);
             }});
   waves_.on(Inquiry::begin, {.begin = [this](const Words&) {
               messenger_.flush();
@@ -121,6 +123,16 @@ void Restorer::begin_everywhere() {
   });
 }
 
+// Before any domain begins, or an ask could come too soon to find its entry.
+void Restorer::list_entries(std::span<Task* const> tasks) {
+  for (const Task* const task : tasks) {
+    if (task->spec.duty() != Duty::entry) continue;
+    Parcel& entry = *task->arguments;
+    if (is_cold(entry) && BlockStore(context_).pin(entry)) context_.release(entry);
+    domain_.memos.add(context_, entry);
+  }
+}
+
 void Restorer::begin() {
   claims_.end();
   // Or new tasks would be given ranks, and wait behind these whatever their priorities.
@@ -152,11 +164,9 @@ void Restorer::submit(Task& task) {
   for (const Handle& handle : task.arguments->handles()) {
     if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
   }
-  // Its key is about to be read.
-  if (task.spec.duty() == Duty::entry && is_cold(*task.arguments) &&
-      BlockStore(context_).pin(*task.arguments))
-    context_.release(*task.arguments);
   warm_or_keep_here(context_, task);
+  if (task.spec.duty() == Duty::entry && task.start_domain != domain_.index)
+    domain_.memos.remove(context_, *task.arguments);
   context_.submit(task, domain_.cut.epoch.load());
 }
 

@@ -42,6 +42,7 @@ class Restorer {
   void wait_for_claims(bool first, std::optional<std::uint64_t> balanced_at);
   void begin_everywhere();
   void begin();
+  void list_entries(std::span<Task* const> tasks);
   void submit(Task& task);
 
   Domain& domain_;

@@ -29,6 +29,11 @@ Cell* Memos::find_or_add(ThreadContext& context, Parcel& entry) {
   return known;
 }
 
+void Memos::add(ThreadContext& context, Parcel& entry) {
+  if (is_cold(entry)) return;
+  if (Cell* const known = find_or_add(context, entry)) context.release(*known);
+}
+
 void Memos::remove(ThreadContext& context, Parcel& entry) {
   const Listed wanted{hash_of(entry), &entry};
   const auto shard = listed_.lock(context, wanted.hash >> 32);

@@ -114,9 +114,7 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 
 void Dataflow::enrol(Task& task) {
   follow_scope(task);
-  if (task.spec.duty() == Duty::entry && !is_cold(*task.arguments)) {
-    if (Cell* const known = domain().memos.find_or_add(*this, *task.arguments)) release(*known);
-  }
+  if (task.spec.duty() == Duty::entry) domain().memos.add(*this, *task.arguments);
   if ((task.spec.flags & TaskSpec::watched) == 0) return;
   if (!domain().has_watched.load(relaxed)) domain().has_watched.store(true, relaxed);
   domain().watched.lock(*this, task.spec.name)->insert(&task);

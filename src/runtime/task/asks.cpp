@@ -60,12 +60,14 @@ void Worker::answer(Task& ask) {
   entry.handles()[Memos::answer] = {&fresh, Role::future};
 
   if (Cell* const known = domain().memos.find_or_add(*this, entry)) {
-    // An entry of a newer epoch is not in the checkpoint that this task's effects are in.
-    if (domain().cut.epoch.load(std::memory_order_acquire) == epoch_) {
-      returned_future_ = known;
-      return release(entry);
-    }
+    release(entry);
+    returned_future_ = known;
+    if (domain().cut.epoch.load(std::memory_order_acquire) == epoch_) return;
+    // The entry may be too new for the checkpoint that this task's effects are in, so another task asks.
     release(*known);
+    Task& again = allocate_next(ask, ask.spec, false);
+    again.result = returned_future_ = &new_cell(domain().index, 2);
+    return admit(again, epoch_);
   }
 
   TaskSpec at_home = ask.spec;
