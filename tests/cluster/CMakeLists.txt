@@ -9,7 +9,7 @@ foreach(program IN ITEMS hoarder late_reader loners places replayer)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite IN ITEMS jobs bad_input blame custody damage queue real_jobs replay salvage)
+foreach(suite IN ITEMS jobs bad_input blame custody damage memo queue real_jobs replay salvage)
   troth_cluster_test(cluster_${suite} -m unittest -v test_${suite})
 endforeach()
 troth_cluster_test(cluster_node_faults -m unittest -v test_recovery.NodeFaultTest)

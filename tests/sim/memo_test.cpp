@@ -112,6 +112,23 @@ TEST(Memo, ABusyKeysHomeHearsOnceFromEachMachine) {
   });
 }
 
+future<Word> ask_each(const memo& table, Word key, Word sum) {
+  if (key == 150) return ready(sum);
+  return spawn<ask_each>(table, key + 1, spawn<add_up>(std::vector{ready(sum), table.spawn<thrice>(key)}));
+}
+future<Word> racing_asks(const Arguments& /*unused*/) {
+  const memo table;
+  std::vector<future<Word>> sums(4);
+  for (future<Word>& sum : sums) sum = spawn<ask_each>(table, Word{0}, Word{0});
+  return spawn<add_up>(sums);
+}
+
+TEST(Memo, AnAskDoesNotUseAnEntryOfANewerEpoch) {
+  Settings settings = often_restored(1);
+  settings.shape = {1, 4};
+  run_seeds(40, settings, program_of<racing_asks>(4 * 3 * 149 * 75, 1 + 4 * 301 + 150 + 1));
+}
+
 future<Word> near_keys(const Arguments& /*unused*/) {
   const memo table;
   const memo other;

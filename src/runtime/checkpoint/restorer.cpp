@@ -136,7 +136,7 @@ void Restorer::list_entries(std::span<Task* const> tasks) {
 void Restorer::begin() {
   claims_.end();
   // Or new tasks would be given ranks, and wait behind these whatever their priorities.
-  const auto has_priority = [](const Task* task) { return task->spec.has_given_priority(); };
+  const auto has_priority = [](const Task* task) { return task->spec.shows_priorities(); };
   if (std::ranges::any_of(loader_.loaded().tasks, has_priority) ||
       std::ranges::any_of(loader_.loaded().spread_tasks, has_priority))
     domain_.peer_loads.note_priority();

@@ -32,9 +32,10 @@ struct TaskSpec {
   static constexpr std::uint16_t group = 256;  // see job/groups.hpp
   static constexpr std::uint16_t first_duty = 16;
   static constexpr std::uint16_t duties = 7 * first_duty;
-  static constexpr std::uint16_t unsure = 0x2000;   // whether it runs at all can depend on timing
-  static constexpr std::uint16_t scoped = 0x4000;   // it has a handle in Role::scope
-  static constexpr std::uint16_t watched = 0x8000;  // by the Sweeper, while it waits for its inputs
+  static constexpr std::uint16_t unranked = 0x1000;  // its job gives priorities, so a 0 is one of those
+  static constexpr std::uint16_t unsure = 0x2000;    // whether it runs at all can depend on timing
+  static constexpr std::uint16_t scoped = 0x4000;    // it has a handle in Role::scope
+  static constexpr std::uint16_t watched = 0x8000;   // by the Sweeper, while it waits for its inputs
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;
@@ -48,6 +49,7 @@ struct TaskSpec {
   std::uint8_t rank_bits = 0;  // if not 0, the priority is a rank of this length, and not the program's
 
   [[nodiscard]] bool has_given_priority() const { return priority != 0 && rank_bits == 0; }
+  [[nodiscard]] bool shows_priorities() const { return has_given_priority() || (flags & unranked) != 0; }
   [[nodiscard]] bool keeps_worker() const { return (flags & roams) == 0; }
   [[nodiscard]] Duty duty() const { return static_cast<Duty>((flags & duties) / first_duty); }
   [[nodiscard]] TaskSpec on_duty(Duty duty) const {

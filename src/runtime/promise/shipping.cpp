@@ -39,7 +39,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   if (spec.kind >= task_kinds().size() || spec.depth >= KindRecord::depths)
     throw Malformed("a task is of a kind that this program does not have");
   domain.peer_loads.note_sender(from, in.get<Standing>());
-  if (spec.has_given_priority()) domain.peer_loads.note_priority();
+  if (spec.shows_priorities()) domain.peer_loads.note_priority();
   Directory directory(flow);
   Cell& result = directory.read_handle(in, shares);
   directory.allow_subscriptions(spec);

@@ -72,8 +72,8 @@ void drop_task(Dataflow& flow, Task& task, Epoch epoch) {
   flow.free_task(task);
 }
 
-// A release carries no epoch. If another domain may be in the next one already, a reader that is gone there
-// may still be in the checkpoint.
+// A release carries no epoch. If another domain may be in the next one already, a task that has let go of a
+// table there may still need it in the checkpoint.
 bool Sweeper::may_drop() const { return domain_.cut.epoch.load() > domain_.cut.keep_through.load(); }
 
 void Sweeper::tend() { sweep(most_swept_at_once, false); }
