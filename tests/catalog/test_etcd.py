@@ -36,6 +36,12 @@ def drop_last_entry(machine: Machine) -> None:
     os.truncate(log, size)
 
 
+def await_in_log(machine: Machine, key: str) -> None:
+    """A write is confirmed once any two have it, which may leave out the machine that it went through."""
+    logs = "etcd-*/member/wal/*.wal"
+    wait_until(lambda: any(key.encode() in log.read_bytes() for log in machine.dir.glob(logs)), "its log has it")
+
+
 def hide_from(database: Path, key: bytes) -> None:
     """Lowers the count of each leaf page that has `key`, which drops it and the later entries of that page."""
     contents = bytearray(database.read_bytes())
@@ -178,6 +184,7 @@ class WithoutAQuorum(ClusterTest):
         """The first holders go on from backups, and then one that had joined them since returns."""
         first, late = self.replace_a_holder()
         late.put("job 1")
+        await_in_log(late, "job 1")
         self.kill_all()
         for machine in first:
             machine.restore_old_disk()
@@ -235,6 +242,7 @@ class WithoutAQuorum(ClusterTest):
         self.wait_for_holders("etcd", self.machines)
         for number in range(300):  # more than one transaction can load into the next era
             third.put(f"job {number}", "x" * 5000)
+        await_in_log(third, "job 299")
         self.kill_all()
         first.wipe_disk()
         second.wipe_disk()
@@ -248,6 +256,7 @@ class WithoutAQuorum(ClusterTest):
     def test_two_disks_wiped_under_a_live_holder_lose_nothing(self) -> None:
         *wiped, survivor = self.start_cluster(3)
         survivor.put("job 1")
+        await_in_log(survivor, "job 1")
         self.wait_for_holders("etcd", self.machines)
         for machine in wiped:
             machine.send(signal.SIGSTOP)
@@ -265,6 +274,7 @@ class WithoutAQuorum(ClusterTest):
     def test_the_operator_can_give_up_on_a_majority(self) -> None:
         first, second, third = self.start_cluster(3)
         third.put("job 1")
+        await_in_log(third, "job 1")
         outsider = self.add_machine()
         self.assertEqual(outsider.keys(), {"job 0", "job 1"})
         self.kill_all()
