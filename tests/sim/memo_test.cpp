@@ -123,7 +123,7 @@ future<Word> racing_asks(const Arguments& /*unused*/) {
   return spawn<add_up>(sums);
 }
 
-TEST(Memo, AnAskDoesNotUseAnEntryOfANewerEpoch) {
+TEST(Memo, RacingAsksShareOneTaskThroughCutsAndRestores) {
   Settings settings = often_restored(1);
   settings.shape = {1, 4};
   run_seeds(40, settings, program_of<racing_asks>(4 * 3 * 149 * 75, 1 + 4 * 301 + 150 + 1));
