@@ -35,6 +35,7 @@ bool Healer::seated() const { return replica_.view().seat == own_.seat; }
 bool Healer::step() {
   const Lookup stored = store_.get(layout_key, probe_limit + std::chrono::ceil<Timeout>(peers_.allowance()));
   if (stored.status != Status::ok) {
+    replica_.note_faltering();
     suspected_.clear();  // the others cannot be expected to work either
     return false;
   }
@@ -122,7 +123,7 @@ bool may_remove_a_holder(const std::string& machine, const Peers& peers) {
   if (!layout.etcd || layout.find(machine) == nullptr) return false;
   const auto is_doubtful = [&](const Holder& holder) {
     const std::optional<View> view = peers.view_of(holder.machine, doubtful_silence);
-    return !view || (view->seat == holder.seat && !view->working && !view->starting);
+    return !view || (view->seat == holder.seat && (!view->working || view->falters) && !view->starting);
   };
   // The first is in charge, and tells of its doubts while it can be heard.
   const Holder& first = *std::ranges::min_element(layout.holders, {}, &Holder::machine);

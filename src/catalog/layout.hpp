@@ -134,6 +134,7 @@ struct View {
   std::string seat;       // the one it has now, or ""
   bool starting = false;  // its etcd is new, and cannot be expected to answer yet
   bool working = false;   // its etcd has lately answered with a quorum behind it
+  bool falters = false;   // it has, but not the last time that it was asked
   bool doubts = false;    // a holder may be about to be removed, or just have been
   std::string trouble;    // why its last seat failed, or its last handover
   std::string disputant;  // a machine that it has lately heard dispute the catalog
@@ -142,8 +143,8 @@ struct View {
 
   bool operator==(const View&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, doubts,
-                                                trouble, disputant, concedes, leaving)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, falters,
+                                                doubts, trouble, disputant, concedes, leaving)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -50,7 +50,13 @@ std::shared_ptr<FileSeat> Replica::file_seat(const std::string& token) const {
 void Replica::note_working() {
   const std::scoped_lock lock(state_mutex_);
   worked_ = now();
+  view_.falters = false;
   view_.trouble.clear();
+}
+
+void Replica::note_faltering() {
+  const std::scoped_lock lock(state_mutex_);
+  view_.falters = true;
 }
 
 void Replica::note_loading() {

@@ -47,6 +47,7 @@ class Replica {
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const {
     return {client_port_.port(), peer_port_.port()};
   }
+  void note_faltering();
   void note_working();
   void note_loading();  // its etcd is still new, and has just taken more of the records
   void note_doubt(Duration time);
