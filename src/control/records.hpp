@@ -126,6 +126,9 @@ struct GroupTally {
       this->*count += more.*count;
     for (const auto count : events) this->*count += more.*count;
   }
+  void keep_events_of(const GroupTally& other) {
+    for (const auto count : events) this->*count = std::max(this->*count, other.*count);
+  }
 };
 TROTH_JSON(GroupTally, out, running, tasks, ready, memory_bytes, done, restarts, moved, checkpoints,
            tasks_rerun)
