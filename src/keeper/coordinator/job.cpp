@@ -34,8 +34,7 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
   tally.network_bytes = std::max(tally.network_bytes, earlier.network_bytes);
   tally.cpu_seconds = std::max(tally.cpu_seconds, earlier.cpu_seconds);
   tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
-  for (const auto count : GroupTally::events)
-    tally.groups.*count = std::max(tally.groups.*count, earlier.groups.*count);
+  tally.groups.keep_events_of(earlier.groups);
   tally.fraction = std::max(tally.fraction, earlier.fraction);
   return tally;
 }
@@ -98,8 +97,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
 void Job::note_spent(const Tally& tally) {
   record_.peak_bytes = tally.peak_bytes;
   record_.earlier_tasks += tally.tasks;
-  for (const auto count : GroupTally::events)
-    record_.groups.*count = std::max(record_.groups.*count, tally.groups.*count);
+  record_.groups.keep_events_of(tally.groups);
   record_.earlier_cpu_seconds += tally.cpu_seconds;
   record_.earlier_network_bytes += tally.network_bytes;
   if (tally.fraction >= 0)
@@ -279,7 +277,7 @@ bool Job::awaits_audits() {
     }
     if (share->verdict.trouble == Trouble::damaged || share->verdict.trouble == Trouble::failed ||
         share->verdict.trouble == Trouble::unfit) {
-      handle({name, share->verdict});
+      handle({{name, share->verdict}});
       return true;
     }
     if (share->measured) {
@@ -371,8 +369,7 @@ void Job::end(const std::string& state, const std::string& error) {
   placement_ = Placement(0, false, {});
   save([this] {
     inputs_.reset();
-    for (const std::string_view prefix : {order_prefix, layout_prefix, signal_prefix, crew_prefix})
-      publish(prefix, nullptr);
+    for (const std::string_view prefix : job_prefixes) publish(prefix, nullptr);
   });
 }
 

@@ -105,14 +105,7 @@ class Job {
   [[nodiscard]] bool awaits_audits();
   void drive();
   bool handle_trouble();
-  void handle(const Run::Finding& finding);
-  void handle_failed_start(const std::string& reason);
-  void handle_crash(const Run::Finding& finding, const std::string& reason);
-  void handle_death(const Run::Finding& finding, const std::string& reason);
-  [[nodiscard]] bool awaits_sound_machine();
-  void retry_slowly();
-  void handle_no_memory(const Verdict& verdict);
-  void handle_unfit(const Run::Finding& finding);
+  void handle(std::vector<Finding> findings, const std::string& lost = "");
   void begin_attempt(Placement::Choice choice);
   [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
   [[nodiscard]] bool may_begin(const Fleet& fleet);
@@ -210,11 +203,11 @@ class Job {
   Names latest_;                           // the machines of the latest attempt
   Names checkpointed_on_;                  // the machines that may have parts of the latest checkpoint
   Placement placement_;
+  RestartPolicy restarts_{record_, placement_};
   JobCrew crew_;
   std::optional<Crew> published_crew_;
-  std::uint64_t crew_version_ = 0;     // of the roster
-  std::set<std::string> reclaimed_;    // of the crew, by other jobs
-  std::vector<Complaint> complaints_;  // the latest few, of earlier attempts
+  std::uint64_t crew_version_ = 0;   // of the roster
+  std::set<std::string> reclaimed_;  // of the crew, by other jobs
   bool deleting_ = false;
   bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
@@ -223,10 +216,6 @@ class Job {
   unsigned searches_ = 0;                      // for the rest of it, during that wait
   unsigned spoilt_moves_ =
       0;  // attempts since the last checkpoint that were given parts, and found one damaged
-  unsigned false_starts_ = 0;  // attempts in a row that a machine was unfit for
-  unsigned wasted_runs_ = 0;   // attempts that had begun to run when a machine proved unfit
-  std::map<std::string, unsigned>
-      bad_files_;                   // by machine: attempts since the last checkpoint that it spoilt
   std::uint64_t undone_tasks_ = 0;  // just past where it last went back for its histories
   Instant not_before_;
   std::string waiting_;

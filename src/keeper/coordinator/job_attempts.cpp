@@ -18,19 +18,10 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
-constexpr std::size_t max_crashed_tasks = 100;
-constexpr std::size_t remembered_complaints = 16;
-constexpr Duration complaint_window = 300ms;
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration most_undone_for_histories = 10min;
 constexpr Duration partition_patience = 2min;
-constexpr unsigned max_bad_files = 3;  // on one machine, before it counts as unfit
 constexpr Duration straggler_patience = 3s;
-constexpr Duration least_bench = 5s;
-constexpr std::uint32_t prompt_retries = 3;  // after nodes die
-constexpr Duration retry_step = 50ms;
-
-Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures, 7U)) - 1); }
 
 // An identity is words with spaces between, in quotes.
 std::string words_only_in(const std::string& identity, const std::string& other) {
@@ -60,7 +51,7 @@ void Job::bench(const Names& machines) {
     if (std::ranges::count(current_->run.working(), name) > 0) continue;
     log_line(
         fmt::format("{} sits out, since job {} fails there and runs elsewhere", name, record_.submission.id));
-    leadership_.roster.sit_out(name, least_bench);
+    leadership_.roster.sit_out(name, RestartPolicy::least_bench);
   }
 }
 
@@ -84,6 +75,7 @@ void Job::begin_attempt(Placement::Choice choice) {
     if (leadership_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
   }
   up_when_missed_.reset();
+  restarts_.note_attempt();
   mover_.reset();
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped
@@ -132,173 +124,58 @@ bool Job::handle_trouble() {
   const Share* root = run.share_of(0);
   if (root != nullptr && !root->result.hash.empty() && !current_->identity.empty()) return false;
 
-  const std::vector<Run::Finding> findings = run.findings();
+  std::vector<Finding> findings = run.findings();
   const std::string lost = run.lost_machine();
-  const Trouble trouble = findings.empty() ? Trouble::none : findings.front().verdict.trouble;
-  // The fault may have come from another machine's damaged copy of the program or an input.
-  const std::string unaudited =
-      (trouble == Trouble::failed || trouble == Trouble::no_memory) && run.order().working > 1
-          ? run.first_without(&Share::audited, run.order().working)
-          : "";
-  if (!unaudited.empty() && lost.empty()) {
-    waiting_ = unaudited + " is checking its copy of the program";
-    if (!std::exchange(current_->signal.failing, true)) publish(signal_prefix, current_->signal);
-  } else if (!findings.empty() && unaudited.empty() &&
-             trouble <= (lost.empty() ? Trouble::stalled : Trouble::crashed)) {
-    handle(findings.front());
-  } else if (!lost.empty()) {
-    stop(lost + " was lost");
-  } else if (!findings.empty()) {
-    // Hear every side first, and let a machine that is simply dead be found so.
-    if (!current_->complained_at) current_->complained_at = now();
-    if (now() < *current_->complained_at + complaint_window ||
-        !leadership_.roster.suspect_among(run.order().machines).empty())
-      return true;
-    std::vector<Complaint> complaints;
-    for (const Run::Finding& finding : findings)
-      complaints.push_back({finding.machine, finding.verdict.subject});
-    const std::string culprit = blame(complaints, complaints_);
-    complaints_.insert(complaints_.begin(), complaints.begin(), complaints.end());
-    complaints_.resize(std::min(complaints_.size(), remembered_complaints));
-    leadership_.roster.sit_out(culprit, 10s);
-    leadership_.roster.examine(culprit);
-    // One that is deaf complains of others too, and may have been spared.
-    leadership_.roster.examine(complaints[0].from);
-    leadership_.roster.examine(complaints[0].about);
-    stop(fmt::format("{} cannot reach {}, so {} sits out", complaints[0].from, complaints[0].about, culprit));
-  } else {
-    return false;
-  }
+  if (findings.empty() && lost.empty()) return false;
+  handle(std::move(findings), lost);
   return true;
 }
 
-void Job::handle(const Run::Finding& finding) {
-  const Verdict& verdict = finding.verdict;
-  const std::string reason = fmt::format("on {}, {}", finding.machine, verdict.text);
-  switch (verdict.trouble) {
-    case Trouble::failed:
-      return end("failed", verdict.text);
-    case Trouble::ungrouped:
-      return ungroup(verdict.text);
-    case Trouble::no_memory:
-      return handle_no_memory(verdict);
-    case Trouble::crashed:
-      return handle_crash(finding, reason);
-    case Trouble::no_start:
-      return handle_failed_start(reason);
-    case Trouble::damaged:
-    case Trouble::no_input:
-    case Trouble::unfit:
-      handle_unfit(finding);
+void Job::handle(std::vector<Finding> findings, const std::string& lost) {
+  using Step = RestartPolicy::Step;
+  const Run& run = current_->run;
+  Roster& roster = leadership_.roster;
+  const RestartPolicy::Decision decision =
+      restarts_.decide({.now = now(),
+                        .fleet = roster.fleet(),
+                        .working = run.working(),
+                        .findings = std::move(findings),
+                        .lost = lost,
+                        .unaudited = run.first_without(&Share::audited, run.order().working),
+                        .has_suspect = !roster.suspect_among(run.order().machines).empty(),
+                        .some_started = run.count_with(&Share::started) > 0,
+                        .all_started = !current_->identity.empty(),
+                        .restored = current_->restores,
+                        .is_narrow_trunk = crew_.wants_narrow_trunk()});
+  not_before_ = now() + decision.delay;
+  if (decision.doubts_inputs) inputs_->doubt(run.working());
+  roster.sit_out(decision.sits_out, decision.bench);
+  for (const std::string& name : decision.examined) roster.examine(name);
+  switch (decision.step) {
+    case Step::wait:
+      return;
+    case Step::audit:
+      if (!std::exchange(current_->signal.failing, true)) publish(signal_prefix, current_->signal);
+      return set_waiting(decision.reason);
+    case Step::fail:
+      return end("failed", decision.reason);
+    case Step::ungroup:
+      return ungroup(decision.reason);
+    case Step::restart_on_more:
+      if (record_.checkpoint.attempt != record_.attempts)
+        current_->domains = 0;  // keep the checkpoint's order
       break;
-    case Trouble::bad_part:
-      if (current_->was_given_parts) ++spoilt_moves_;
-      if (verdict.subject != whole_checkpoint) break;
+    case Step::restart_wide:
+      crew_.widen_trunk();
+      break;
+    case Step::restart_from_root:
       record_.checkpoint = {};
       record_.checkpoint_seconds = 0;
-      return stop("it starts from its root, since " + verdict.text);
-    case Trouble::exited:
-    case Trouble::stalled:
-      return handle_death(finding, reason);
-    default:
+      break;
+    case Step::restart:
       break;
   }
-  stop(reason);
-}
-
-bool Job::awaits_sound_machine() {
-  return placement_.awaits_sound_machine(leadership_.roster.fleet(), now());
-}
-
-void Job::retry_slowly() {
-  not_before_ = now() + back_off(false_starts_++);
-  placement_.step_aside();
-}
-
-void Job::handle_crash(const Run::Finding& finding, const std::string& reason) {
-  const std::string& task = finding.verdict.subject;
-  const std::uint32_t count = ++record_.crashes[task];
-  FaultRecord& faults = placement_.faults();
-  if (faults.note_crash(task, count, finding.machine, candidates()) ||
-      record_.crashes.size() > max_crashed_tasks) {
-    if (faults.count_crash_sites(task) > 1 || !awaits_sound_machine())
-      return end("failed", fmt::format("after {} crashes, {}", count, finding.verdict.text));
-    retry_slowly();
-  }
-  stop(reason);
-}
-
-// Nothing tells who sent a signal: the job, a killer of memory hogs, or somebody who will soon stop. Only
-// time can.
-void Job::handle_death(const Run::Finding& finding, const std::string& reason) {
-  const std::uint32_t count = ++record_.exits_since_checkpoint;
-  if (placement_.faults().note_death(count, finding.machine, candidates())) {
-    if (!awaits_sound_machine() && !(finding.verdict.subject == signalled && placement_.is_patient(now()))) {
-      return end("failed", fmt::format("the root's promise cannot be set: nodes died in {} attempts with "
-                                       "no checkpoint between; last {}",
-                                       count, reason));
-    }
-    retry_slowly();
-  } else if (count > prompt_retries) {
-    not_before_ = now() + retry_step * std::min(count, 20U);
-  }
-  stop(reason);
-}
-
-void Job::handle_unfit(const Run::Finding& finding) {
-  inputs_->doubt(current_->run.working());
-  // With nowhere else to go, do not spin.
-  not_before_ = now() + back_off(false_starts_++);
-  if (finding.verdict.trouble == Trouble::no_input) leadership_.roster.examine(finding.machine);
-  if (finding.verdict.trouble != Trouble::unfit && ++bad_files_[finding.machine] < max_bad_files) return;
-  leadership_.roster.sit_out(finding.machine, least_bench);
-  placement_.note_unfit(finding.machine);
-  // Its result may be too large for every disk, and then it must not keep them all busy for ever.
-  if (current_->identity.empty() || ++wasted_runs_ <= prompt_retries) return;
-  not_before_ = now() + back_off(wasted_runs_);
-  placement_.step_aside();
-}
-
-void Job::handle_failed_start(const std::string& reason) {
-  const Run& run = current_->run;
-  if (run.count_with(&Share::started) > 0) placement_.faults().note_some_started();
-  Names machines;
-  for (const Run::Finding& each : run.findings()) {
-    if (each.verdict.trouble == Trouble::no_start) machines.push_back(each.machine);
-  }
-  if (placement_.faults().note_failed_start(machines, candidates())) {
-    // A program that has run is not to blame: its libraries' folder may be away. Nor is one that only a
-    // single machine has tried.
-    const bool has_run = record_.start_seconds >= 0;
-    const bool awaits =
-        (has_run || placement_.faults().count_failed_to_start() == 1) && awaits_sound_machine();
-    if (!awaits && !(has_run && placement_.is_patient(now()))) return end("failed", reason);
-    // It may come back on only some, and then the others must be left out again.
-    if (has_run) placement_.faults().forget_failed_starts();
-    retry_slowly();
-  }
-  stop(reason);
-}
-
-// The job is at fault only if it does not fit as it would have run with no fault: on all of its machines, and
-// from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
-void Job::handle_no_memory(const Verdict& verdict) {
-  if (crew_.wants_narrow_trunk()) {
-    crew_.widen_trunk();
-    return stop("on one of its machines, " + verdict.text);
-  }
-  const std::size_t working = current_->run.order().working;
-  const Fleet fleet = leadership_.roster.fleet();
-  const bool too_few = placement_.note_no_memory(working, fleet, now(), current_->restores);
-  if (too_few || placement_.note_small_machines(current_->run.working(), fleet)) {
-    if (record_.checkpoint.attempt != record_.attempts) current_->domains = 0;  // keep the checkpoint's order
-    return stop(too_few ? fmt::format("on only {} of its machines, {}", working, verdict.text)
-                        : "on smaller machines than it may have, " + verdict.text);
-  }
-  if (!current_->restores) return end("failed", verdict.text);
-  record_.checkpoint = {};
-  record_.checkpoint_seconds = 0;
-  stop("it starts from its root, since after a restore it ran " + verdict.text);
+  stop(decision.reason);
 }
 
 void Job::lay_out() {
@@ -480,12 +357,11 @@ void Job::settle_checkpoint() {
   record_.checkpoint_effort = current_->progress.total();
   root_at_.reset();
   record_.identity = current_->identity;
-  record_.exits_since_checkpoint = 0;
+  restarts_.note_checkpoint();
   bench(placement_.faults().note_progress());
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
-  bad_files_.clear();
-  false_starts_ = spoilt_moves_ = 0;
+  spoilt_moves_ = 0;
   ++record_.checkpoints;
 
   save([this, checkpoint = record_.checkpoint] {

@@ -128,7 +128,7 @@ void Job::ungroup(const std::string& why) {
 Json Job::group_figures(const GroupTally& latest) const {
   // A dispatcher counts through all the trunk's attempts, but a new one begins afresh.
   GroupTally all = latest;
-  for (const auto count : GroupTally::events) all.*count = std::max(all.*count, record_.groups.*count);
+  all.keep_events_of(record_.groups);
   Json figures{{"done", all.done},
                {"left", all.out},
                {"running", all.running},

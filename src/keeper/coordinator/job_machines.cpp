@@ -40,7 +40,7 @@ bool Job::wants_machines() const {
 bool Job::may_begin(const Fleet& fleet) {
   if (!wants_machines() || resumes_finishing_) return false;
   if (inputs_->out_of_reach_for() > Placement::longest_idle_claim) placement_.step_aside();
-  if (inputs_->out_of_reach() || (false_starts_ > 0 && inputs_->busy())) return false;
+  if (inputs_->out_of_reach() || (restarts_.has_had_false_start() && inputs_->busy())) return false;
   // Until there is a checkpoint, any kind of machine will do.
   if (placement_.count_refused() > 0 && record_.identity.empty() && placement_.candidates(fleet).empty())
     placement_.forget_refusals();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "keeper/coordinator/spreading.hpp"
+#include "keeper/coordinator/layout.hpp"
 
 namespace troth::keeper {
 
@@ -44,7 +44,7 @@ std::string Run::lost_machine() const {
   return "";
 }
 
-std::vector<Run::Finding> Run::findings() const {
+std::vector<Finding> Run::findings() const {
   std::vector<Finding> found;
   for (std::size_t position = 0; position < order_.machines.size(); ++position) {
     const Share* share = share_of(position);
@@ -56,58 +56,10 @@ std::vector<Run::Finding> Run::findings() const {
 }
 
 Layout Run::lay_out(std::string key) const {
-  Layout layout{.attempt = order_.attempt, .key = std::move(key)};
-  Names saved_by(order_.restore.parts);
-  std::map<std::string, std::vector<launch::Part>> held;
-  for (std::size_t position = 0; position < order_.working; ++position) {
-    const Share& share = *share_of(position);
-    layout.domains.insert(layout.domains.end(), share.domains.begin(), share.domains.end());
-    held[order_.machines[position]] = share.parts;
-    for (const std::uint32_t part : share.own_parts) {
-      if (part < saved_by.size()) saved_by[part] = order_.machines[position];
-    }
-  }
-  if (auto parts = assign_parts(order_.restore.parts, saved_by, layout.domains, held))
-    layout.restore = std::move(*parts);
-  layout.spreads = spreads_for(layout, saved_by);
-  Names failure_domains;
+  std::vector<PreparedMachine> machines;
   for (const std::string& name : order_.machines)
-    failure_domains.push_back(roster_.find(name)->report.member.failure_domain);
-  layout.partners = choose_partners(order_.machines, previous_partners(), failure_domains);
-  return layout;
-}
-
-std::vector<Spread> Run::spreads_for(const Layout& layout, const Names& saved_by) const {
-  std::vector<PartLoad> parts;
-  for (const launch::Part& part : layout.restore)
-    parts.push_back({.domain = part.domain, .adopted = saved_by[parts.size()].empty()});
-  std::vector<std::uint64_t> budgets;
-  for (std::size_t position = 0; position < order_.working; ++position) {
-    const Share& share = *share_of(position);
-    budgets.insert(budgets.end(), share.domains.size(), share.domain_memory_bytes);
-    for (std::size_t index = 0; index < share.parts.size(); ++index) {
-      const std::uint32_t part = share.parts[index].domain;
-      if (part < parts.size()) parts[part].bytes = std::max(parts[part].bytes, share.part_bytes.at(index));
-    }
-  }
-  return spread_parts(parts, budgets);
-}
-
-Partners Run::previous_partners() const {
-  const auto count = static_cast<std::uint32_t>(order_.machines.size());
-  std::multimap<std::uint32_t, std::uint32_t> holders;
-  for (std::uint32_t position = 0; position < count; ++position) {
-    for (const launch::Part& part : share_of(position)->parts) holders.emplace(part.domain, position);
-  }
-  Partners partners(count);
-  for (std::uint32_t position = 0; position < count; ++position) {
-    const std::vector<std::uint32_t>& own = share_of(position)->own_parts;
-    if (own.empty()) continue;
-    for (auto [holder, end] = holders.equal_range(own.front()); holder != end; ++holder) {
-      if (holder->second != position) partners[position].push_back(holder->second);
-    }
-  }
-  return partners;
+    machines.push_back({name, roster_.find(name)->report.member.failure_domain, share_of(machines.size())});
+  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines);
 }
 
 Names Run::identities() const {

@@ -1,17 +1,13 @@
 // The coordinator's reading of one attempt: what its machines' reports add up to. It changes nothing itself.
 #pragma once
 
+#include "keeper/coordinator/restart_policy.hpp"
 #include "keeper/coordinator/roster.hpp"
 
 namespace troth::keeper {
 
 class Run {
  public:
-  struct Finding {
-    std::string machine;
-    Verdict verdict;
-  };
-
   Run(const Roster& roster, Order order) : roster_(roster), order_(std::move(order)) {}
 
   [[nodiscard]] const Order& order() const { return order_; }
@@ -42,9 +38,6 @@ class Run {
 
  private:
   [[nodiscard]] const Roster::Entry* entry_of(std::size_t position) const;
-
-  [[nodiscard]] std::vector<Spread> spreads_for(const Layout& layout, const Names& saved_by) const;
-  [[nodiscard]] Partners previous_partners() const;
 
   const Roster& roster_;
   Order order_;

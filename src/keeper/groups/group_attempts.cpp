@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "keeper/coordinator/layout.hpp"
 #include "keeper/groups/group_plan.hpp"
 #include "keeper/node/packed_layout.hpp"
 
@@ -154,23 +155,13 @@ void GroupPlan::drive(Group& group, Instant now) {
 // If a part has no copy left, this group alone goes back to its start.
 void GroupPlan::lay_out(Group& group) {
   GroupOrder& order = group.order;
-  Layout layout{.attempt = order.signal.attempt, .key = draw_() + draw_() + draw_() + draw_()};
-  std::map<std::string, std::vector<launch::Part>> held;
-  Names failure_domains;
-  Names saved_by(order.signal.committed.parts);
+  std::vector<PreparedMachine> machines;
   for (const std::string& name : order.machines) {
-    const Share& share = hands_.at(name).report.share;
-    layout.domains.insert(layout.domains.end(), share.domains.begin(), share.domains.end());
-    held[name] = share.parts;
-    failure_domains.push_back(hands_.at(name).report.failure_domain);
-    for (const std::uint32_t part : share.own_parts) {
-      if (part < saved_by.size()) saved_by[part] = name;
-    }
+    const HandReport& report = hands_.at(name).report;
+    machines.push_back({name, report.failure_domain, &report.share});
   }
-  if (auto parts = assign_parts(order.signal.committed.parts, saved_by, layout.domains, held))
-    layout.restore = std::move(*parts);
-  layout.partners = choose_partners(order.machines, Partners(order.machines.size()), failure_domains);
-  order.layout = pack_layout(layout);
+  order.layout = pack_layout(make_layout(order.signal.attempt, draw_() + draw_() + draw_() + draw_(),
+                                         order.signal.committed.parts, machines));
   publish(group);
 }
 

@@ -1,4 +1,5 @@
-troth_test(placement_test UNSANITIZED SOURCES placement_test.cpp LIBRARIES troth_keeper)
+troth_test(placement_test UNSANITIZED SOURCES placement_test.cpp restart_policy_test.cpp
+           LIBRARIES troth_keeper)
 
 troth_cluster_test(placement_sweeps -m unittest -v test_placement.SweepTest test_placement.ReportTest)
 troth_cluster_test(placement_returns -m unittest -v test_placement.ReturnTest)

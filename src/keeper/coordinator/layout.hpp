@@ -1,0 +1,19 @@
+// Lays out an attempt, of a job or of a group: who loads each part, and who gets each machine's copies.
+#pragma once
+
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+struct PreparedMachine {
+  std::string name;
+  std::string failure_domain;
+  const Share* share;  // with no domains, if it only holds copies
+};
+
+// `machines` are in the order's order, and `parts` is of the checkpoint. Restores nothing if a part has no
+// copy on a machine that works.
+[[nodiscard]] Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
+                                 const std::vector<PreparedMachine>& machines);
+
+}  // namespace troth::keeper
