@@ -296,6 +296,7 @@ void merge(Tally& into, const Tally& other) {
   into.histories_would_not_fit |= other.histories_would_not_fit;
   into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);
   into.final_epoch = std::max(into.final_epoch, other.final_epoch);
+  into.passing_epoch = std::max(into.passing_epoch, other.passing_epoch);
   into.uncopied_epoch = std::max(into.uncopied_epoch, other.uncopied_epoch);
   if (other.epoch > into.epoch) {
     into.epoch = other.epoch;

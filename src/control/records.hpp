@@ -416,11 +416,13 @@ struct Tally {
   bool histories_would_fit = false;  // these two hold for some domain; see launch.hpp
   bool histories_would_not_fit = false;
   GroupTally groups;
-  std::int64_t final_epoch = -1;  // cuts from this one on began after the latest pause did
+  std::int64_t final_epoch = -1;    // cuts from this one on began after the latest pause did
+  std::int64_t passing_epoch = -1;  // the latest that saved a running task as not yet begun
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch,
-           histories_would_fit, histories_would_not_fit, groups, final_epoch, longest_task_seconds)
+           histories_would_fit, histories_would_not_fit, groups, final_epoch, passing_epoch,
+           longest_task_seconds)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

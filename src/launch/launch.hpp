@@ -22,6 +22,7 @@
 //   checkpoint   {epoch, manifest, files: [names], memory_bytes}  this domain's part of a checkpoint is
 //   written
 //                in checkpoint_dir, and takes about that much of the budget of whoever loads it.
+//                With `has_running_task`, it lacks what such a task has done so far.
 //                `files` has all that the part needs, the manifest included. Files never
 //                change, and a name is never used twice in a job. The keeper copies new ones to a second
 //                machine, and deletes those that no committed or pending part lists.

@@ -19,6 +19,7 @@ struct Demand {
   Duration delay{};                  // for which it must stand before anything is done
   std::optional<Duration> patience;  // by default, for as long as the work that is at stake took
   bool forced = true;
+  bool awaits_tasks = false;  // a cut that passed a running task will not do
 };
 
 class FinalCut {

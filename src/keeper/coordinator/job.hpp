@@ -111,8 +111,9 @@ class Job {
   [[nodiscard]] bool may_begin(const Fleet& fleet);
   void bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const;
   [[nodiscard]] std::optional<Demand> demand() const;
-  // Returns whether the attempt has stopped.
+  // These return whether the attempt has stopped.
   bool gives_way();
+  bool gives_way_at_commit(std::int64_t epoch);
   void order_attempt();
   bool awaits_parts();
   void shelter_checkpoint();

@@ -367,9 +367,7 @@ void Job::settle_checkpoint() {
   save([this, checkpoint = record_.checkpoint] {
     if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
     checkpointed_on_ = current_->run.order().machines;
-    if (const std::optional<Demand> asked = demand();
-        asked && current_->final_cut.ends_with(checkpoint.epoch, current_->tally.final_epoch))
-      return stop(asked->reason, true);
+    if (gives_way_at_commit(checkpoint.epoch)) return;
     current_->signal.committed = checkpoint;
     publish(signal_prefix, current_->signal);
   });
@@ -415,6 +413,7 @@ void Job::stop(const std::string& reason, bool gave_way) {
   idle.stopped_because = reason.substr(0, reason.find('\n'));
   publish(order_prefix, idle);
   publish(layout_prefix, nullptr);
+  if (!reason.empty()) save();  // a job that ends saves by itself
   leadership_.wake();
 }
 

@@ -109,7 +109,7 @@ std::optional<Demand> Job::demand_of_crew() const {
 
 // To a client, an attempt goes on although its trunk has moved, and it has all the machines of its crew.
 void Job::enter_in_history(const Order& order) {
-  if (last_failure_ != stopped_to_narrow) {
+  if (!last_failure_.starts_with(stopped_to_narrow)) {
     const auto machines = std::max(order.working, static_cast<std::uint32_t>(crew_.machines().size()));
     return history().begin(order.attempt - record_.narrowings, machines, unix_seconds());
   }

@@ -140,8 +140,10 @@ std::optional<Demand> Job::demand() const {
   if (current_->signal.finishing || (root != nullptr && !root->result.hash.empty())) return std::nullopt;
   if (crew_.is_vacating()) return current_->departure;
   const std::optional<Demand> hold =
-      record_.held ? std::optional(Demand{.reason = "it is held", .patience = FinalCut::longest_patience})
-                   : std::nullopt;
+      record_.held
+          ? std::optional(
+                Demand{.reason = "it is held", .patience = FinalCut::longest_patience, .awaits_tasks = true})
+          : std::nullopt;
   for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, hold}) {
     if (each && each->forced) return each;
   }
@@ -170,6 +172,18 @@ bool Job::gives_way() {
   const bool paused = step == FinalCut::Step::pause;
   if (std::exchange(current_->signal.paused, paused) != paused) publish(signal_prefix, current_->signal);
   return false;
+}
+
+bool Job::gives_way_at_commit(std::int64_t epoch) {
+  const std::optional<Demand> asked = demand();
+  const Tally& tally = current_->tally;
+  const bool passed_task = tally.passing_epoch == epoch;
+  if (!asked || !current_->final_cut.ends_with(epoch, tally.final_epoch) ||
+      (passed_task && asked->awaits_tasks))
+    return false;
+  // A short task is passed too, if it has lost its core for a moment.
+  stop(asked->reason + (passed_task && tally.longest_task_seconds >= 1 ? unsaved_work : ""), true);
+  return true;
 }
 
 bool Job::can_move() const {

@@ -76,6 +76,7 @@ void Attempt::on_checkpoint_file(const Json& message) {
 
 void Attempt::on_checkpoint(const Domain& domain, const Json& message) {
   SavedPart part = part_of(domain, message);
+  if (message.value("has_running_task", false)) checkpoint_.passing_epoch = part.epoch;
   uncopied_[part.epoch].push_back(std::move(part));
   copy_parts();
 }

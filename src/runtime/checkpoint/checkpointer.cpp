@@ -94,6 +94,7 @@ void Checkpointer::give_up() {
 void Checkpointer::advance() {
   domain_.cut.epoch.store(epoch_ + 1);
   advanced_at_ = domain_.clock.now();
+  has_passed_task_ = false;
 }
 
 bool Checkpointer::passes(WorkerState& thread) {
@@ -109,7 +110,10 @@ std::optional<Answer> Checkpointer::when_drained() {
   Domain& domain = domain_;
   for (WorkerState& thread : domain.scheduler.worker_threads()) {
     if (thread.epoch.load(std::memory_order_acquire) > epoch_) continue;
-    if (passes(thread)) continue;
+    if (passes(thread)) {
+      has_passed_task_ = true;
+      continue;
+    }
     if (thread.state.load() == WorkerState::asleep) domain.scheduler.wake_all();
     return std::nullopt;
   }
@@ -199,6 +203,7 @@ double Checkpointer::paid_share() const {
 
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
+  outcome_.part.has_running_task = has_passed_task_;
   if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);
   if (!outcome_.part.files.empty() && domain_.index != 0) host_.saved(epoch_, outcome_.part);
   const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * paid_share() / domain_.cores());

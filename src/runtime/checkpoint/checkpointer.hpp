@@ -85,6 +85,7 @@ class Checkpointer final : public Checkpoints {
   Epoch epoch_ = 0;  // that is being saved
   Outcome outcome_;
   Instant advanced_at_;
+  bool has_passed_task_ = false;  // since then
   Instant gives_up_at_ = Instant::max();
 
   std::optional<Epoch> final_epoch_;  // while it is paused

@@ -26,7 +26,8 @@ constexpr std::chrono::seconds youth{8};
 std::size_t Saver::threads_for(std::size_t pieces) const {
   const std::uint32_t cores = domain_.cores();
   // Such a job needs its idle cores in bursts, which cannot wait.
-  if (domain_.bindings.has_seats()) pieces = std::min<std::size_t>(pieces, cores / seated_cores_share);
+  if (domain_.bindings.has_seats() && !domain_.scheduler.is_paused())
+    pieces = std::min<std::size_t>(pieces, cores / seated_cores_share);
   const std::uint32_t busy = domain_.scheduler.workers() - domain_.scheduler.idle_workers();
   const std::uint32_t free = std::max(cores - std::min(cores, busy), cores / busy_cores_share);
   return std::max<std::size_t>(1, std::min<std::size_t>(free, pieces));

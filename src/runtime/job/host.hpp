@@ -74,6 +74,7 @@ struct Totals {
 struct SavedPart {
   std::vector<std::string> files;  // the manifest is last
   std::uint64_t memory_bytes = 0;  // about what it takes of the budget of whoever loads it
+  bool has_running_task = false;   // whose work so far it lacks
 };
 
 // A part may be shared out among several domains, each of which loads some of its shards.

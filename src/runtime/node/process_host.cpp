@@ -316,6 +316,7 @@ void ProcessHost::tell_part(const char* type, Epoch epoch, const SavedPart& part
         {"epoch", epoch},
         {"manifest", part.files.empty() ? "" : part.files.back()},
         {"files", part.files},
+        {"has_running_task", part.has_running_task},
         {"memory_bytes", part.memory_bytes}});
 }
 

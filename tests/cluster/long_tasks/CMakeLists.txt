@@ -3,5 +3,6 @@ target_link_libraries(laggards PRIVATE troth::troth)
 set_target_properties(laggards PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 troth_cluster_test(long_tasks -m unittest -v test_long_tasks.LongTaskTest)
+troth_cluster_test(final_cuts -m unittest -v test_long_tasks.FinalCutTest)
 troth_cluster_test(stuck_tasks -m unittest -v test_long_tasks.StuckTaskTest)
 troth_sanitize(long_tasks laggards troth-cli)

@@ -70,6 +70,42 @@ class LongTaskTest(LaggardTest):
         self.assertEqual((self.wait(JOB)["result"], self.runs("fickle")), ("0", 1))
 
 
+class FinalCutTest(LaggardTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.up(2)
+        self.troth("submit", "--id", JOB, "--", LAGGARDS, "fickle", self.scratch, self.release_file)
+        eventually("the task runs", lambda: self.runs("fickle"))
+        self.await_checkpoint(JOB)
+
+    def test_hold_waits_for_a_running_task(self) -> None:
+        holding = self.start("hold", "--dir", self.dir, JOB)
+        eventually("it is asked to stop", lambda: self.job(JOB)["held"])
+        # The first may have been cut before the pause.
+        wanted = self.job(JOB)["checkpoints"] + 2
+        eventually("it is passed", lambda: self.job(JOB)["checkpoints"] >= wanted or holding.poll() is not None)
+        self.release()
+        holding.communicate()
+        # The job may have ended instead.
+        self.attempt("resume", "--dir", self.dir, JOB)
+        self.assertEqual((self.wait(JOB)["result"], self.runs("fickle")), ("0", 1))
+
+    def test_hold_keeps_a_running_tasks_work_or_says_that_it_did_not_even_after_a_crash(self) -> None:
+        self.troth("hold", JOB)
+        reason = self.job(JOB)["history"][0]["ended_because"]
+        self.assertIn("could not be saved", reason, "the task's work is lost without a word")
+        self.wait(self.submit())
+        self.kill_machines("m0", "m1")
+        self.troth("up")
+        self.assertEqual(eventually("it is listed", lambda: self.job(JOB))["history"][0]["ended_because"], reason)
+
+    def test_a_job_that_gives_way_says_that_a_running_task_starts_again(self) -> None:
+        for _ in range(2):
+            self.await_checkpoint(JOB)
+        self.wait(self.submit(options=("--priority", 5)))
+        self.assertRegex(self.job(JOB)["history"][0]["ended_because"], "gives way.*could not be saved")
+
+
 class StuckTaskTest(LaggardTest):
     def test_the_job_ends_without_the_machine_on_which_tasks_never_return(self) -> None:
         self.submit_laggards("stuck", self.folder("m2"))
