@@ -26,6 +26,8 @@ struct Machine {
   HandReport report;
   double tasks = 0;
   int steps = 0;
+  int paused_steps = 0;
+  double cpu_share = 1;  // which `speed` leaves out
 };
 
 class Cluster {
@@ -75,6 +77,8 @@ class Cluster {
   std::map<std::string, Machine> machines;
   std::optional<GroupPlan> plan;
   int interrupted = 0;  // attempts that a live machine was told to drop
+  int steps_between_cuts = 30;
+  std::uint64_t system_bytes = 30 << 20;
 
  private:
   void step() {
@@ -134,7 +138,7 @@ class Cluster {
     Share& share = machine.report.share;
     share = {.token = order.token, .prepared = true, .domains = {{.machine = name}}};
     share.verdict.trouble = machine.trouble;
-    machine.tasks = machine.steps = 0;
+    machine.tasks = machine.steps = machine.paused_steps = 0;
     const auto has_copy = [&](const std::string& holder) {
       return machines[holder].orders.contains(order.held_as);
     };
@@ -152,14 +156,25 @@ class Cluster {
     share.identity = machine.identity;
     share.measured = order.signal.finishing;
     if (!share.result.hash.empty()) return;
-    machine.tasks += machine.speed * tasks_a_step;
+    // A checkpoint moves at 50 MiB/s, and is loaded four times as fast.
+    const auto copying_steps = static_cast<int>(system_bytes / (5 << 20));
+    const bool is_loading = share.restored_tasks > 0 && machine.steps < copying_steps / 4;
+    if (!order.signal.paused && !is_loading) {
+      machine.tasks += machine.speed * machine.cpu_share * tasks_a_step;
+      tally.cpu_seconds += machine.cpu_share * (step_time / 1.0s);
+    }
+    tally.ready = 1;
+    tally.memory_bytes = system_bytes;
     tally.attempt = order.signal.attempt;
     tally.tasks = static_cast<std::uint64_t>(machine.tasks);
     const auto all = share.restored_tasks + static_cast<std::int64_t>(tally.tasks * order.machines.size());
     const auto position =
         static_cast<std::size_t>(std::ranges::find(order.machines, name) - order.machines.begin());
     const std::int64_t settled = committed.token == order.token ? committed.epoch : 0;
-    if (++machine.steps % 30 == 0 && tally.epoch <= settled) {
+    if (order.signal.paused && machine.paused_steps++ == 0)
+      tally.final_epoch = std::max(tally.epoch, settled) + 1;
+    const bool is_due = ++machine.steps % steps_between_cuts == 0 || machine.paused_steps > copying_steps;
+    if (is_due && tally.epoch <= settled) {
       mark_safe(tally, settled + 1, position);
       cuts_[{order.token, settled + 1}] = all;
     }
@@ -186,6 +201,7 @@ TEST(GroupPlan, AnswersEachRequestOnceWithItsOwnResultWhateverFails) {
     cluster.any().speed = 0.2;
     cluster.run([&] {
       if (cluster.one_in(100)) cluster.kill(cluster.any(), cluster.one_in(2) ? 3s : 0s, 4s);
+      if (cluster.one_in(50)) cluster.any().cpu_share = cluster.one_in(3) ? 0.1 : 1;
       if (cluster.one_in(200)) cluster.restart_trunk();
       if (cluster.one_in(200)) cluster.replace_dispatcher();
     });
@@ -214,6 +230,46 @@ TEST(GroupPlan, AGroupThatCrawlsOrIsStuckEndsOnAnotherMachine) {
     EXPECT_EQ(cluster.plan->tally().groups.moved, 1U);
     EXPECT_EQ(cluster.interrupted, 1);
   }
+}
+
+TEST(GroupPlan, AStarvedGroupChangesPlacesBeforeAnyMachineIsFree) {
+  for (const Duration onset : {0s, 5s, 15s, 25s}) {
+    Cluster cluster(1, 6, 6, 30s);
+    const Instant from = cluster.now + onset;
+    EXPECT_LT(cluster.run([&] { cluster.machines["m3"].cpu_share = cluster.now < from ? 1 : 0.1; }),
+              30 * 1.45);
+  }
+}
+
+TEST(GroupPlan, NothingMovesWhereAllMachinesShareTheirCores) {
+  Cluster cluster(1, 6, 6, 10s);
+  for (auto& [name, machine] : cluster.machines) machine.cpu_share = name < "m3" ? 0.3 : 0.4;
+  cluster.run();
+  EXPECT_EQ(cluster.interrupted, 0);
+}
+
+TEST(GroupPlan, TheLastGroupWaitsForAQuickMachineButNotForEver) {
+  for (const bool hangs : {false, true}) {
+    Cluster cluster(1, 2, 5, 10s);
+    cluster.machines["m1"].speed = 0.4;
+    const Instant slow_one_is_free = cluster.now + 25s;
+    const double seconds = cluster.run([&] {
+      if (hangs && cluster.now > slow_one_is_free) cluster.machines["m0"].speed = 0;
+    });
+    EXPECT_LT(seconds, hangs ? 100 : 43);
+    EXPECT_EQ(cluster.interrupted, hangs ? 1 : 0);
+  }
+}
+
+TEST(GroupPlan, AGroupWithNoCheckpointTakesItsWorkToAQuickerMachine) {
+  Cluster cluster(1, 2, 7, 100s);
+  cluster.steps_between_cuts = 100000;
+  cluster.machines["m1"].speed = 0.4;
+  const Instant slows = cluster.now + 260s;
+  cluster.run([&] { cluster.machines["m1"].speed = cluster.now < slows ? 0.4 : 0.3; });
+  const GroupTally tally = cluster.plan->tally().groups;
+  EXPECT_EQ(tally.moved, 1U);
+  EXPECT_EQ(tally.tasks_rerun, 0U);
 }
 
 TEST(GroupPlan, LeavesOutAMachineThatIsUnfitOrOfAnotherKind) {

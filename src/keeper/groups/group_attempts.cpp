@@ -49,7 +49,10 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   order.machines = preferred.empty() ? Names(idle.begin(), idle.begin() + std::min<long>(width, idle.size()))
                                      : choose_machines(preferred, idle, width);
   for (const std::string& name : order.machines) {
-    hands_.at(name).runs = order.id;
+    Hand& hand = hands_.at(name);
+    hand.runs = order.id;
+    hand.fed_at = now;
+    hand.cpu_when_fed = 0;
     idle.erase(std::ranges::find(idle, name));
   }
   order.token = draw_();
@@ -61,33 +64,36 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   group.tally = {};
   group.pace = {};
   group.restored_tasks = group.committed_tasks = 0;
+  group.earlier_cpu_seconds += std::exchange(group.committed_cpu_seconds, 0);
   group.settled_epoch = -1;
   order.partners.clear();
   mend_partners(group);
   publish(group);
 }
 
+// One is enough, since the loss of both copies costs only this group its work.
 void GroupPlan::mend_partners(Group& group) {
   GroupOrder& order = group.order;
   if (order.machines.size() != 1) return;
-  const Names before = order.partners;
-  std::erase_if(order.partners, [this](const std::string& name) {
-    return !is_heard(name) || (hands_.at(name).leaving && !staying_.empty());
-  });
-  const std::size_t wanted = partners_wanted(staying_.size());
-  if (order.partners.size() < wanted) {
-    const std::string& own = order.machines.front();
-    Locations all;
-    for (const auto& [name, hand] : hands_) {
-      if (name == own || (hand.heard && !hand.leaving)) all.push_back({name, hand.report.failure_domain});
-    }
-    const Names best = spare_order(own, all);
-    for (std::size_t step = 0; step < best.size() && order.partners.size() < wanted; ++step) {
-      // The very best are neighbours, so a second comes from further down the list.
-      const std::size_t place = order.partners.size() * best.size() / 3 + group.partner_shift + step;
-      const std::string& other = best[place % best.size()];
-      if (std::ranges::count(order.partners, other) == 0) order.partners.push_back(other);
-    }
+  const std::string& own = order.machines.front();
+  const auto will_do = [&](const std::string& name) {
+    return name != own && is_heard(name) && (!hands_.at(name).leaving || staying_.empty());
+  };
+  if (std::ranges::any_of(order.partners, will_do)) return;
+  const Names before = std::exchange(order.partners, {});
+  // A holder has most of the next checkpoint already. The last is not the one that the group left.
+  const auto holder = std::find_if(order.holders.rbegin(), order.holders.rend(), will_do);
+  Locations all;
+  for (const auto& [name, hand] : hands_) {
+    if (name == own || (hand.heard && !hand.leaving)) all.push_back({name, hand.report.failure_domain});
+  }
+  if (const Names best = spare_order(own, all); !best.empty()) {
+    const auto is_apart = [&](const std::string& name) {
+      return hands_.at(name).report.failure_domain != hands_.at(own).report.failure_domain;
+    };
+    const bool keeps = holder != order.holders.rend() && group.partner_shift == 0 &&
+                       (is_apart(*holder) || !is_apart(best.front()));
+    order.partners = {keeps ? *holder : best[group.partner_shift % best.size()]};
   }
   if (order.partners != before) publish(group);
 }
@@ -132,6 +138,10 @@ void GroupPlan::drive(Group& group, Instant now) {
   GroupOrder& order = group.order;
   if (order.is_finished) return finish(group, now);
   if (handle_trouble(group, now)) return;
+  if (group.moves_by && now >= *group.moves_by && !order.signal.finishing) {
+    ++past_.groups.moved;
+    return stop(group);
+  }
   mend_partners(group);
   if (order.layout.is_null()) {
     if (all_have(group, &Share::prepared)) lay_out(group);
@@ -142,10 +152,13 @@ void GroupPlan::drive(Group& group, Instant now) {
   if (!std::exchange(order.signal.started, true) && order.machines.size() > 1) publish(group);
   group.tally = {};
   for (const std::string& name : order.machines) merge(group.tally, hands_.at(name).report.tally);
-  const Share& root = hands_.at(order.machines.front()).report.share;
+  const Share& root = hand_of(group).report.share;
   group.restored_tasks = static_cast<std::uint64_t>(std::max<std::int64_t>(root.restored_tasks, 0));
-  if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hands_.at(order.machines.front()).heard_at);
-  if (root.result.hash.empty()) return settle_checkpoint(group);
+  if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hand_of(group).heard_at);
+  if (root.result.hash.empty()) {
+    if (order.machines.size() == 1) note_cpu(group);
+    return settle_checkpoint(group);
+  }
   if (!std::exchange(order.signal.finishing, true)) publish(group);
   if (!all_have(group, &Share::measured)) return;
   order.result = root.result;
@@ -168,8 +181,9 @@ void GroupPlan::lay_out(Group& group) {
 void GroupPlan::settle_checkpoint(Group& group) {
   GroupOrder& order = group.order;
   const Tally& tally = group.tally;
-  const bool leaves = std::ranges::any_of(
-      order.machines, [this](const std::string& name) { return hands_.at(name).leaving; });
+  const bool leaves = group.moves_by || std::ranges::any_of(order.machines, [this](const std::string& name) {
+                        return hands_.at(name).leaving;
+                      });
   // It cannot be paused while it is being restored, and has nothing to save by then.
   if (leaves && tally.tasks == 0 && !order.signal.paused) return stop(group);
   if (std::exchange(order.signal.paused, leaves) != leaves) publish(group);
@@ -194,6 +208,7 @@ void GroupPlan::settle_checkpoint(Group& group) {
   order.holders.insert(order.holders.end(), order.partners.begin(), order.partners.end());
   order.held_as = order.id;
   group.committed_tasks = tally.tasks;
+  group.committed_cpu_seconds = tally.cpu_seconds;
   group.mishaps = 0;
   ++past_.groups.checkpoints;
   if (!leaves || tally.final_epoch < 0 || tally.epoch < tally.final_epoch) return publish(group);
@@ -208,6 +223,7 @@ void GroupPlan::free_machines(Group& group) {
   }
   past_.cpu_seconds += group.tally.cpu_seconds;
   past_.fraction = std::max(past_.fraction, group.tally.fraction);
+  group.moves_by.reset();
   group.order.layout = nullptr;
   group.order.partners.clear();
 }
@@ -215,12 +231,16 @@ void GroupPlan::free_machines(Group& group) {
 // Its first machine keeps the result until the trunk has saved it.
 void GroupPlan::finish(Group& group, Instant now) {
   GroupOrder& order = group.order;
-  if (order.signal.attempt == 1 && !group.is_adopted) {
-    usual_.seconds += (now - group.began) / 1.0s;
-    usual_.bundles += static_cast<double>(order.bundles.size());
-    usual_.tasks +=
-        static_cast<double>(hands_.at(order.machines.front()).report.share.figures.value("tasks", 0UL));
+  if (!group.is_adopted) {
+    Hand& hand = hand_of(group);
+    const double all = std::max(hand.report.share.figures.value("tasks", 0.0), 1.0);
+    const double own = std::max(all - static_cast<double>(group.restored_tasks), 1.0);
+    const Work work{group.seconds_until(now), static_cast<double>(order.bundles.size()) * own / all, own};
+    usual_ += work;
+    hand.done = {hand.done.seconds / 2, 0, hand.done.tasks / 2};
+    if (order.machines.size() == 1) hand.done += work;
   }
+  group.bound_for.clear();
   past_.groups.done += count_wanted(order.bundles);
   free_machines(group);
   order.machines.resize(1);

@@ -14,11 +14,6 @@ constexpr unsigned commits_to_keep_result = 3;
 // Starting a group's nodes takes about a tenth of a second.
 constexpr double least_batch_seconds = 4;
 constexpr std::size_t largest_batch = 256;
-// A group lags at this share of the usual pace, and its challenger must be this many times as quick.
-constexpr double lagging_pace = 0.6;
-constexpr double winning_pace = 1.25;
-constexpr Duration patience_without_example = 30s;
-constexpr Duration longest_challengers_start = 2min;
 
 }  // namespace
 
@@ -165,18 +160,10 @@ void GroupPlan::advance(Instant now) {
   if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
   if (now < census_until_ || !knows_wants_ || !failure_.empty()) return;
   is_in_charge_ = true;
-  std::set<std::string> losers;
   for (auto& [id, group] : groups_) {
     if (group.stage == Stage::running) drive(group, now);
   }
-  for (const auto& [id, group] : groups_) {
-    if (group.is_challenger) losers.insert(judge_race(group, now));
-  }
-  losers.erase("");
-  for (const std::string& id : losers) {
-    past_.groups.moved += groups_.at(id).is_challenger ? 0 : 1;
-    drop(id);
-  }
+  end_races(now);
   if (!is_sorted_out_) sort_out();
   assign(now);
 }
@@ -203,18 +190,22 @@ GroupPlan::Group& GroupPlan::add_group(std::vector<Bundle> bundles, Instant now)
 
 void GroupPlan::assign(Instant now) {
   Names idle;
-  for (const std::string& name : staying_) {
-    Hand& hand = hands_.at(name);
+  for (auto& [name, hand] : hands_) {
     const auto group = groups_.find(hand.runs);
     // An order that it brought along may have been out of date.
     if (group == groups_.end() || group->second.stage != Stage::running ||
         std::ranges::count(group->second.order.machines, name) == 0)
       hand.runs.clear();
-    if (hand.runs.empty() && !hand.refused && !hand.bench.holds(now)) idle.push_back(name);
+    if (hand.runs.empty() && hand.heard && !hand.leaving && !hand.refused && !hand.bench.holds(now))
+      idle.push_back(name);
   }
+  judge_speeds(now);
+  std::ranges::stable_sort(idle, std::greater(), [this](const auto& name) { return hands_.at(name).speed; });
+  complete_moves(idle, now);
+  const Names passed_over = pass_over_slow(idle, now);
   for (auto& [id, group] : groups_) {
-    if (idle.empty()) return;
-    if (group.stage == Stage::waiting) start(group, idle, width_of(group.order.bundles.front()), now);
+    if (!idle.empty() && group.stage == Stage::waiting && group.bound_for.empty())
+      start(group, idle, width_of(group.order.bundles.front()), now);
   }
   while (!queue_.empty() && !idle.empty()) {
     const auto next = [this] { return wanted_.at(queue_.front()).second.bundle; };
@@ -227,50 +218,10 @@ void GroupPlan::assign(Instant now) {
       bundles.push_back(next());
     start(add_group(std::move(bundles), now), idle, width, now);
   }
-  std::multimap<double, Group*> by_pace;
-  for (auto& [id, group] : groups_) {
-    if (!idle.empty() && lags(group, now)) by_pace.emplace(group.pace.rate.value_or(0), &group);
-  }
-  for (const auto& [rate, group] : by_pace) {
-    if (idle.size() >= group->order.machines.size()) challenge(*group, idle, now);
-  }
-}
-
-bool GroupPlan::lags(const Group& group, Instant now) const {
-  if (group.stage != Stage::running || !group.rival.empty() || now < group.next_race ||
-      now < group.attempt_began + 2 * Pace::window)
-    return false;
-  const double rate = group.pace.rate.value_or(0);
-  if (usual_.seconds == 0) return rate == 0 && now > group.began + patience_without_example;
-  const double due = usual_.seconds / usual_.bundles * static_cast<double>(group.order.bundles.size());
-  return now - group.began > due / 2 * 1s && rate < lagging_pace * usual_.tasks / usual_.seconds;
-}
-
-// The group may be of a slower kind, or its machine may be slow. Only a second run can tell.
-void GroupPlan::challenge(Group& group, Names& idle, Instant now) {
-  Group& challenger = add_group(group.order.bundles, group.began);
-  challenger.order.signal = group.order.signal;
-  challenger.order.holders = group.order.holders;
-  challenger.order.held_as = group.order.held_as;
-  challenger.is_challenger = true;
-  challenger.rival = group.order.id;
-  group.rival = challenger.order.id;
-  challenger.next_race = group.next_race = now + (now - group.began);
-  start(challenger, idle, group.order.machines.size(), now);
-}
-
-std::string GroupPlan::judge_race(const Group& challenger, Instant now) const {
-  const Group& first = groups_.at(challenger.rival);
-  if (first.stage >= Stage::fetching || challenger.stage == Stage::waiting) return challenger.order.id;
-  if (challenger.stage >= Stage::fetching) return first.order.id;
-  if (!challenger.pace.rate)
-    return now > challenger.attempt_began + longest_challengers_start ? challenger.order.id : "";
-  // Both may be in a long task.
-  if (*challenger.pace.rate < winning_pace * first.pace.rate.value_or(0) &&
-      challenger.tasks() < first.tasks())
-    return challenger.order.id;
-  const bool has_checkpoint = challenger.order.held_as == challenger.order.id;
-  return has_checkpoint && challenger.tasks() > first.tasks() ? first.order.id : "";
+  idle.insert(idle.end(), passed_over.begin(), passed_over.end());
+  move_to_quicker(idle, now);
+  if (queue_.empty()) relieve_starved(now);
+  race_laggards(idle, now);
 }
 
 void GroupPlan::drop(const std::string& id) {

@@ -62,6 +62,16 @@ class GroupPlan {
  private:
   static constexpr unsigned most_mishaps = 20;
 
+  struct Work {
+    double seconds = 0;
+    double bundles = 0;
+    double tasks = 0;
+
+    void operator+=(const Work& more) {
+      *this = {seconds + more.seconds, bundles + more.bundles, tasks + more.tasks};
+    }
+    [[nodiscard]] double pace() const { return tasks / seconds; }
+  };
   struct Hand {
     std::string boot;
     bool heard = false;
@@ -73,6 +83,14 @@ class GroupPlan {
     std::string runs;              // a group's id
     std::set<std::string> orders;  // ids
     std::uint64_t peak_bytes = 0;
+    // The rest are of the groups that it has run alone.
+    Work done;         // in which the latest counts most
+    double speed = 1;  // over the usual
+    Instant busy_at;
+    std::optional<double> cpu_share;  // of its cores, in the latest attempt
+    Instant fed_at;                   // when that last had the CPU that it needed
+    double cpu_when_fed = 0;
+    bool is_starved = false;
   };
   // Tasks a second, over the last few.
   struct Pace {
@@ -96,7 +114,9 @@ class GroupPlan {
     Instant next_race;
     Tally tally;  // of the attempt
     std::uint64_t restored_tasks = 0;
-    std::uint64_t committed_tasks = 0;  // of the attempt's
+    std::uint64_t committed_tasks = 0;  // these two are of the attempt's
+    double committed_cpu_seconds = 0;
+    double earlier_cpu_seconds = 0;  // that its checkpoint has of earlier ones
     Pace pace;
     std::int64_t settled_epoch = -1;
     bool is_adopted = false;
@@ -105,9 +125,20 @@ class GroupPlan {
     unsigned mishaps = 0;   // others, since its last checkpoint
     std::string rival;      // a group with the same bundles
     bool is_challenger = false;
+    std::optional<Instant> moves_by;  // with or without a final cut
+    std::string bound_for;            // a machine, or "" for any
+    unsigned moves = 0;
     unsigned commits_left = 0;  // of the trunk's, until that surely has the result
 
     [[nodiscard]] std::uint64_t tasks() const { return restored_tasks + tally.tasks; }
+    [[nodiscard]] double cpu_a_bundle() const {
+      return (earlier_cpu_seconds + tally.cpu_seconds) / static_cast<double>(order.bundles.size());
+    }
+    [[nodiscard]] double seconds_until(Instant time) const {
+      return std::chrono::duration<double>(time - attempt_began).count();
+    }
+    [[nodiscard]] bool may_move() const;
+    [[nodiscard]] double seconds_to_move() const;
   };
   using Stage = Group::Stage;
 
@@ -118,12 +149,9 @@ class GroupPlan {
   [[nodiscard]] std::size_t width_of(const Bundle& bundle) const;
   [[nodiscard]] std::size_t batch_size(const Hand& hand, std::size_t width) const;
   [[nodiscard]] Group& add_group(std::vector<Bundle> bundles, Instant now);
-  [[nodiscard]] bool lags(const Group& group, Instant now) const;
-  void challenge(Group& group, Names& idle, Instant now);
-  // Returns the loser's id, or "".
-  [[nodiscard]] std::string judge_race(const Group& challenger, Instant now) const;
   void drop(const std::string& id);
   [[nodiscard]] std::vector<GroupOrder> orders_for(const std::string& machine) const;
+  [[nodiscard]] Hand& hand_of(const Group& group) { return hands_.at(group.order.machines.front()); }
   [[nodiscard]] bool is_heard(const std::string& machine) const;
   [[nodiscard]] std::size_t count_wanted(const std::vector<Bundle>& bundles) const;
 
@@ -139,6 +167,23 @@ class GroupPlan {
   void free_machines(Group& group);
   void publish(Group& group);
   [[nodiscard]] bool all_have(const Group& group, bool Share::*step) const;
+
+  // group_moves.cpp: slow machines. `idle` has the quickest first, and loses those that are given a use.
+  void note_cpu(const Group& group);
+  void judge_speeds(Instant now);
+  [[nodiscard]] double seconds_left(const Group& group, Instant now) const;
+  // Returns those that it has taken from `idle`.
+  [[nodiscard]] Names pass_over_slow(Names& idle, Instant now) const;
+  void move(Group& group, const std::string& machine, Instant now);
+  void complete_moves(Names& idle, Instant now);
+  void move_to_quicker(Names& idle, Instant now);
+  void relieve_starved(Instant now);
+  void race_laggards(Names& idle, Instant now);
+  [[nodiscard]] bool lags(const Group& group, Instant now) const;
+  void challenge(Group& group, Names& idle, Instant now);
+  void end_races(Instant now);
+  // Returns the loser's id, or "".
+  [[nodiscard]] std::string judge_race(const Group& challenger, Instant now) const;
 
   const std::string identity_;
   const std::function<std::string()> draw_;
@@ -157,13 +202,9 @@ class GroupPlan {
   std::vector<Finished> finished_;
   std::size_t unfetched_in_a_row_ = 0;
   std::string failure_;
-  Tally past_;  // of attempts that are over
-  // Of the groups that have finished.
-  struct {
-    double seconds = 0;
-    double bundles = 0;
-    double tasks = 0;
-  } usual_;
+  Tally past_;                 // of attempts that are over
+  Work usual_;                 // of the groups that have finished
+  bool cores_are_own_ = true;  // most machines give their groups most of the CPU
 };
 
 }  // namespace troth::keeper
