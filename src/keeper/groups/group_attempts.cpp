@@ -45,7 +45,11 @@ void GroupPlan::publish(Group& group) {
 // It makes do with fewer machines. Those that it had keep their positions, and holders come next.
 void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now) {
   GroupOrder& order = group.order;
-  const Names& preferred = group.last_machines.size() > 1 ? group.last_machines : order.holders;
+  // The last are asked for the parts first.
+  const auto sound =
+      std::ranges::stable_partition(order.holders, std::bind_front(&GroupPlan::is_starved, this));
+  const Names preferred =
+      group.last_machines.size() > 1 ? group.last_machines : Names(sound.begin(), sound.end());
   order.machines = preferred.empty() ? Names(idle.begin(), idle.begin() + std::min<long>(width, idle.size()))
                                      : choose_machines(preferred, idle, width);
   for (const std::string& name : order.machines) {
@@ -76,26 +80,29 @@ void GroupPlan::mend_partners(Group& group) {
   GroupOrder& order = group.order;
   if (order.machines.size() != 1) return;
   const std::string& own = order.machines.front();
-  const auto will_do = [&](const std::string& name) {
-    return name != own && is_heard(name) && (!hands_.at(name).leaving || staying_.empty());
+  // At least half of the machines are fed, if any is starved.
+  const auto will_do = [this](const Hand& hand) {
+    return hand.heard && (!hand.leaving || staying_.empty()) &&
+           !(hand.is_starved && cores_are_own_ && staying_.size() > 2);
   };
-  if (std::ranges::any_of(order.partners, will_do)) return;
-  const Names before = std::exchange(order.partners, {});
-  // A holder has most of the next checkpoint already. The last is not the one that the group left.
-  const auto holder = std::find_if(order.holders.rbegin(), order.holders.rend(), will_do);
+  if (!order.partners.empty() && is_heard(order.partners.front()) &&
+      will_do(hands_.at(order.partners.front())))
+    return;
   Locations all;
   for (const auto& [name, hand] : hands_) {
-    if (name == own || (hand.heard && !hand.leaving)) all.push_back({name, hand.report.failure_domain});
+    if (name == own || will_do(hand)) all.push_back({name, hand.report.failure_domain});
   }
-  if (const Names best = spare_order(own, all); !best.empty()) {
-    const auto is_apart = [&](const std::string& name) {
-      return hands_.at(name).report.failure_domain != hands_.at(own).report.failure_domain;
-    };
-    const bool keeps = holder != order.holders.rend() && group.partner_shift == 0 &&
-                       (is_apart(*holder) || !is_apart(best.front()));
-    order.partners = {keeps ? *holder : best[group.partner_shift % best.size()]};
-  }
-  if (order.partners != before) publish(group);
+  Names best = spare_order(own, all);
+  // A holder has most of the next checkpoint already.
+  const auto is_apart = [&](const std::string& name) {
+    return hands_.at(name).report.failure_domain != hand_of(group).report.failure_domain;
+  };
+  std::ranges::stable_partition(
+      best, [&, can_be_apart = !best.empty() && is_apart(best.front())](const auto& name) {
+        return std::ranges::count(order.holders, name) > 0 && is_apart(name) == can_be_apart;
+      });
+  const Names chosen = best.empty() ? Names() : Names{best[group.partner_shift % best.size()]};
+  if (std::exchange(order.partners, chosen) != chosen) publish(group);
 }
 
 bool GroupPlan::all_have(const Group& group, bool Share::*step) const {

@@ -52,6 +52,10 @@ void GroupPlan::note_cpu(const Group& group) {
   }
 }
 
+bool GroupPlan::is_starved(const std::string& machine) const {
+  return cores_are_own_ && is_heard(machine) && hands_.at(machine).is_starved;
+}
+
 void GroupPlan::judge_speeds(Instant now) {
   std::ptrdiff_t fed_majority = 0;
   for (const auto& [name, hand] : hands_) {
@@ -68,7 +72,7 @@ void GroupPlan::judge_speeds(Instant now) {
     }
     hand.speed =
         hand.done.tasks > 0 && usual_.tasks > 0 ? std::max(work.pace() / usual_.pace(), least_speed) : 1;
-    if (hand.is_starved && cores_are_own_) hand.speed = std::min(hand.speed, starved_share);
+    if (is_starved(name)) hand.speed = std::min(hand.speed, starved_share);
   }
 }
 
@@ -116,10 +120,12 @@ double GroupPlan::Group::seconds_to_move() const {
   return 0.5 + static_cast<double>(tally.memory_bytes) / launch::stream_pace;
 }
 
-// Its final cut gets as long as the work that it would save took.
+// Its final cut gets as long as the work that it would save took, unless that is hopeless.
 void GroupPlan::move(Group& group, const std::string& machine, Instant now) {
-  const double at_stake = group.tally.cpu_seconds - group.committed_cpu_seconds;
-  group.moves_by = now + to_duration(at_stake / hand_of(group).report.workers);
+  const Hand& hand = hand_of(group);
+  const double at_stake = (group.tally.cpu_seconds - group.committed_cpu_seconds) / hand.report.workers;
+  const bool is_hopeless = hand.is_starved && at_stake * starved_share < group.seconds_to_move();
+  group.moves_by = now + to_duration(is_hopeless ? 0 : std::max(at_stake, group.seconds_to_move()));
   group.bound_for = machine;
   group.moves = machine.empty() ? 0 : group.moves + 1;
   // A partner that has the last checkpoint needs only what is new.

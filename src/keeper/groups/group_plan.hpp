@@ -170,6 +170,7 @@ class GroupPlan {
 
   // group_moves.cpp: slow machines. `idle` has the quickest first, and loses those that are given a use.
   void note_cpu(const Group& group);
+  [[nodiscard]] bool is_starved(const std::string& machine) const;
   void judge_speeds(Instant now);
   [[nodiscard]] double seconds_left(const Group& group, Instant now) const;
   // Returns those that it has taken from `idle`.
