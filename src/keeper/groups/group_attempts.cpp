@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "keeper/coordinator/layout.hpp"
 #include "keeper/groups/group_plan.hpp"
 #include "keeper/node/packed_layout.hpp"
 
@@ -44,11 +45,18 @@ void GroupPlan::publish(Group& group) {
 // It makes do with fewer machines. Those that it had keep their positions, and holders come next.
 void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now) {
   GroupOrder& order = group.order;
-  const Names& preferred = group.last_machines.size() > 1 ? group.last_machines : order.holders;
+  // The last are asked for the parts first.
+  const auto sound =
+      std::ranges::stable_partition(order.holders, std::bind_front(&GroupPlan::is_starved, this));
+  const Names preferred =
+      group.last_machines.size() > 1 ? group.last_machines : Names(sound.begin(), sound.end());
   order.machines = preferred.empty() ? Names(idle.begin(), idle.begin() + std::min<long>(width, idle.size()))
                                      : choose_machines(preferred, idle, width);
   for (const std::string& name : order.machines) {
-    hands_.at(name).runs = order.id;
+    Hand& hand = hands_.at(name);
+    hand.runs = order.id;
+    hand.fed_at = now;
+    hand.cpu_when_fed = 0;
     idle.erase(std::ranges::find(idle, name));
   }
   order.token = draw_();
@@ -60,35 +68,41 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   group.tally = {};
   group.pace = {};
   group.restored_tasks = group.committed_tasks = 0;
+  group.earlier_cpu_seconds += std::exchange(group.committed_cpu_seconds, 0);
   group.settled_epoch = -1;
   order.partners.clear();
   mend_partners(group);
   publish(group);
 }
 
+// One is enough, since the loss of both copies costs only this group its work.
 void GroupPlan::mend_partners(Group& group) {
   GroupOrder& order = group.order;
   if (order.machines.size() != 1) return;
-  const Names before = order.partners;
-  std::erase_if(order.partners, [this](const std::string& name) {
-    return !is_heard(name) || (hands_.at(name).leaving && !staying_.empty());
-  });
-  const std::size_t wanted = partners_wanted(staying_.size());
-  if (order.partners.size() < wanted) {
-    const std::string& own = order.machines.front();
-    Locations all;
-    for (const auto& [name, hand] : hands_) {
-      if (name == own || (hand.heard && !hand.leaving)) all.push_back({name, hand.report.failure_domain});
-    }
-    const Names best = spare_order(own, all);
-    for (std::size_t step = 0; step < best.size() && order.partners.size() < wanted; ++step) {
-      // The very best are neighbours, so a second comes from further down the list.
-      const std::size_t place = order.partners.size() * best.size() / 3 + group.partner_shift + step;
-      const std::string& other = best[place % best.size()];
-      if (std::ranges::count(order.partners, other) == 0) order.partners.push_back(other);
-    }
+  const std::string& own = order.machines.front();
+  // At least half of the machines are fed, if any is starved.
+  const auto will_do = [this](const Hand& hand) {
+    return hand.heard && (!hand.leaving || staying_.empty()) &&
+           !(hand.is_starved && cores_are_own_ && staying_.size() > 2);
+  };
+  if (!order.partners.empty() && is_heard(order.partners.front()) &&
+      will_do(hands_.at(order.partners.front())))
+    return;
+  Locations all;
+  for (const auto& [name, hand] : hands_) {
+    if (name == own || will_do(hand)) all.push_back({name, hand.report.failure_domain});
   }
-  if (order.partners != before) publish(group);
+  Names best = spare_order(own, all);
+  // A holder has most of the next checkpoint already.
+  const auto is_apart = [&](const std::string& name) {
+    return hands_.at(name).report.failure_domain != hand_of(group).report.failure_domain;
+  };
+  std::ranges::stable_partition(
+      best, [&, can_be_apart = !best.empty() && is_apart(best.front())](const auto& name) {
+        return std::ranges::count(order.holders, name) > 0 && is_apart(name) == can_be_apart;
+      });
+  const Names chosen = best.empty() ? Names() : Names{best[group.partner_shift % best.size()]};
+  if (std::exchange(order.partners, chosen) != chosen) publish(group);
 }
 
 bool GroupPlan::all_have(const Group& group, bool Share::*step) const {
@@ -131,6 +145,10 @@ void GroupPlan::drive(Group& group, Instant now) {
   GroupOrder& order = group.order;
   if (order.is_finished) return finish(group, now);
   if (handle_trouble(group, now)) return;
+  if (group.moves_by && now >= *group.moves_by && !order.signal.finishing) {
+    ++past_.groups.moved;
+    return stop(group);
+  }
   mend_partners(group);
   if (order.layout.is_null()) {
     if (all_have(group, &Share::prepared)) lay_out(group);
@@ -141,10 +159,13 @@ void GroupPlan::drive(Group& group, Instant now) {
   if (!std::exchange(order.signal.started, true) && order.machines.size() > 1) publish(group);
   group.tally = {};
   for (const std::string& name : order.machines) merge(group.tally, hands_.at(name).report.tally);
-  const Share& root = hands_.at(order.machines.front()).report.share;
+  const Share& root = hand_of(group).report.share;
   group.restored_tasks = static_cast<std::uint64_t>(std::max<std::int64_t>(root.restored_tasks, 0));
-  if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hands_.at(order.machines.front()).heard_at);
-  if (root.result.hash.empty()) return settle_checkpoint(group);
+  if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hand_of(group).heard_at);
+  if (root.result.hash.empty()) {
+    if (order.machines.size() == 1) note_cpu(group);
+    return settle_checkpoint(group);
+  }
   if (!std::exchange(order.signal.finishing, true)) publish(group);
   if (!all_have(group, &Share::measured)) return;
   order.result = root.result;
@@ -154,31 +175,22 @@ void GroupPlan::drive(Group& group, Instant now) {
 // If a part has no copy left, this group alone goes back to its start.
 void GroupPlan::lay_out(Group& group) {
   GroupOrder& order = group.order;
-  Layout layout{.attempt = order.signal.attempt, .key = draw_() + draw_() + draw_() + draw_()};
-  std::map<std::string, std::vector<launch::Part>> held;
-  Names failure_domains;
-  Names saved_by(order.signal.committed.parts);
+  std::vector<PreparedMachine> machines;
   for (const std::string& name : order.machines) {
-    const Share& share = hands_.at(name).report.share;
-    layout.domains.insert(layout.domains.end(), share.domains.begin(), share.domains.end());
-    held[name] = share.parts;
-    failure_domains.push_back(hands_.at(name).report.failure_domain);
-    for (const std::uint32_t part : share.own_parts) {
-      if (part < saved_by.size()) saved_by[part] = name;
-    }
+    const HandReport& report = hands_.at(name).report;
+    machines.push_back({name, report.failure_domain, &report.share});
   }
-  if (auto parts = assign_parts(order.signal.committed.parts, saved_by, layout.domains, held))
-    layout.restore = std::move(*parts);
-  layout.partners = choose_partners(order.machines, Partners(order.machines.size()), failure_domains);
-  order.layout = pack_layout(layout);
+  order.layout = pack_layout(make_layout(order.signal.attempt, draw_() + draw_() + draw_() + draw_(),
+                                         order.signal.committed.parts, machines));
   publish(group);
 }
 
 void GroupPlan::settle_checkpoint(Group& group) {
   GroupOrder& order = group.order;
   const Tally& tally = group.tally;
-  const bool leaves = std::ranges::any_of(
-      order.machines, [this](const std::string& name) { return hands_.at(name).leaving; });
+  const bool leaves = group.moves_by || std::ranges::any_of(order.machines, [this](const std::string& name) {
+                        return hands_.at(name).leaving;
+                      });
   // It cannot be paused while it is being restored, and has nothing to save by then.
   if (leaves && tally.tasks == 0 && !order.signal.paused) return stop(group);
   if (std::exchange(order.signal.paused, leaves) != leaves) publish(group);
@@ -203,6 +215,7 @@ void GroupPlan::settle_checkpoint(Group& group) {
   order.holders.insert(order.holders.end(), order.partners.begin(), order.partners.end());
   order.held_as = order.id;
   group.committed_tasks = tally.tasks;
+  group.committed_cpu_seconds = tally.cpu_seconds;
   group.mishaps = 0;
   ++past_.groups.checkpoints;
   if (!leaves || tally.final_epoch < 0 || tally.epoch < tally.final_epoch) return publish(group);
@@ -217,6 +230,7 @@ void GroupPlan::free_machines(Group& group) {
   }
   past_.cpu_seconds += group.tally.cpu_seconds;
   past_.fraction = std::max(past_.fraction, group.tally.fraction);
+  group.moves_by.reset();
   group.order.layout = nullptr;
   group.order.partners.clear();
 }
@@ -224,12 +238,16 @@ void GroupPlan::free_machines(Group& group) {
 // Its first machine keeps the result until the trunk has saved it.
 void GroupPlan::finish(Group& group, Instant now) {
   GroupOrder& order = group.order;
-  if (order.signal.attempt == 1 && !group.is_adopted) {
-    usual_.seconds += (now - group.began) / 1.0s;
-    usual_.bundles += static_cast<double>(order.bundles.size());
-    usual_.tasks +=
-        static_cast<double>(hands_.at(order.machines.front()).report.share.figures.value("tasks", 0UL));
+  if (!group.is_adopted) {
+    Hand& hand = hand_of(group);
+    const double all = std::max(hand.report.share.figures.value("tasks", 0.0), 1.0);
+    const double own = std::max(all - static_cast<double>(group.restored_tasks), 1.0);
+    const Work work{group.seconds_until(now), static_cast<double>(order.bundles.size()) * own / all, own};
+    usual_ += work;
+    hand.done = {hand.done.seconds / 2, 0, hand.done.tasks / 2};
+    if (order.machines.size() == 1) hand.done += work;
   }
+  group.bound_for.clear();
   past_.groups.done += count_wanted(order.bundles);
   free_machines(group);
   order.machines.resize(1);
