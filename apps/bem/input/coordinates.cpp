@@ -180,12 +180,12 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
   Table table(source, reading.answers, {.least_numbers = 3}, names_an_axis);
   const Layout layout = find_layout(source, table, reading, columns_option);
   table.use({layout.begin(), layout.end()});
-  if (table.may_start_with_column_numbers())
+  if (table.may_start_with_column_numbers() || (table.names().empty() && table.row().counts_columns(0, 1)))
     ask_about_lines(source, std::array{table.line()}, table.row().text, "the names of the columns");
   take_names(source, table, layout, reading, bathymetry);
   Coordinates result{.has_names = !are_placeholders(table.names()), .y_first = layout[1] < layout[0]};
   RemarkColumns remark_columns(table, layout);
-  SummaryRows summaries;
+  SummaryRows summaries(/*are_points=*/true);
   while (table.next_row()) {
     remark_columns.read_row(table, bathymetry);
     if (result.points.size() == most_points)

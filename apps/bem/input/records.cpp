@@ -91,10 +91,10 @@ std::size_t Record::numbers(const Dialect& dialect) const {
       std::ranges::count_if(fields, [&](std::string_view cell) { return dialect.value(cell).has_value(); }));
 }
 
-bool Record::counts_columns(std::size_t first) const {
+bool Record::counts_columns(std::size_t first, std::size_t start) const {
   const std::size_t count = filled();
   for (std::size_t column = first; column < count; ++column) {
-    if (fields[column] != std::to_string(column - first)) return false;
+    if (fields[column] != std::to_string(start + column - first)) return false;
   }
   return count > first;
 }

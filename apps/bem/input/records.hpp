@@ -61,8 +61,8 @@ struct Record {
   // The number of fields up to the last one that holds anything.
   [[nodiscard]] std::size_t filled() const;
   [[nodiscard]] std::size_t numbers(const Dialect& dialect) const;
-  // Whether the fields from `first` on are 0, 1, 2 and so on, which is how pandas names columns.
-  [[nodiscard]] bool counts_columns(std::size_t first) const;
+  // Whether the fields from `first` on count up from `start`. pandas names columns so, from 0.
+  [[nodiscard]] bool counts_columns(std::size_t first, std::size_t start = 0) const;
 };
 
 class Records {

@@ -138,7 +138,7 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
     result.account += fmt::format(", named in line {}", start.line());
   } else if (is_a_little_over(result.rows, mesh.cells()) ||
              is_a_little_over(result.rows, mesh.points.size())) {
-    SummaryRows summaries;
+    SummaryRows summaries(/*are_points=*/false);
     std::vector<double> values(used.size());
     for (Table rows = start; rows.next_row();) {
       for (std::size_t at = 0; at < used.size(); ++at)

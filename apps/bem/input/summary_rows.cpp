@@ -4,6 +4,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <cmath>
 #include <ranges>
+#include <set>
 
 namespace bem {
 namespace {
@@ -107,8 +108,11 @@ class SummaryRows::Scan {
       if (!std::isnan(cell(index, column).value)) values.push_back(cell(index, column).value);
     }
     if (values.empty()) return NAN;
-    std::ranges::sort(values);
-    return (values[values.size() / 2] + values[(values.size() - 1) / 2]) / 2;
+    const auto ranked = [&](std::size_t rank) {
+      std::ranges::nth_element(values, values.begin() + static_cast<std::ptrdiff_t>(rank));
+      return values[rank];
+    };
+    return (ranked(values.size() / 2) + ranked((values.size() - 1) / 2)) / 2;
   }
 
   [[nodiscard]] std::string_view sum_or_mean(std::size_t index, const std::vector<Moments>& of) const {
@@ -125,21 +129,52 @@ class SummaryRows::Scan {
                : "";
   }
 
+  // Whether three other points make a rectangle with it, seen from above.
+  [[nodiscard]] bool is_in_a_grid(std::size_t index) const {
+    std::array<std::set<double>, 2> in_line;
+    for (const std::size_t other : plain_) {
+      for (const std::size_t axis : {0, 1}) {
+        const double along = cell(other, axis).value;
+        if (cell(other, 1 - axis).value == cell(index, 1 - axis).value && !std::isnan(along))
+          in_line[axis].insert(along);
+      }
+    }
+    return std::ranges::any_of(plain_, [&](std::size_t other) {
+      return in_line[0].contains(cell(other, 0).value) && in_line[1].contains(cell(other, 1).value);
+    });
+  }
+
+  // With `roundings` at 0, a figure that takes no arithmetic must be shown in full.
+  [[nodiscard]] std::string_view other_statistic(std::size_t index, double roundings) const {
+    const auto equals = [&](const auto& statistic, double allowed) {
+      return every_cell(
+          index, [&](const Cell& shown, std::size_t at) { return rounds_to(statistic(at), shown, allowed); });
+    };
+    if (equals([&](std::size_t at) { return all_[at].most; }, roundings)) return "their maximum";
+    if (equals([&](std::size_t at) { return all_[at].least; }, roundings)) return "their minimum";
+    if (equals([&](std::size_t at) { return all_[at].most - all_[at].least; }, roundings))
+      return "their range";
+    for (const double lost : {0, 1}) {
+      const auto variance = [&](std::size_t at) { return all_[at].squares / (all_[at].count - lost); };
+      if (equals(variance, 1) || equals([&](std::size_t at) { return std::sqrt(variance(at)); }, 1))
+        return "their spread";
+    }
+    return equals([&](std::size_t at) { return median(at); }, 1) ? "their median" : "";
+  }
+
   // Empty for a row that can only be data. `left` rows come after it.
   [[nodiscard]] std::string_view kind_of(std::size_t index, std::size_t left) const {
     const Row& row = table_.rows_[index];
     if (plain_.size() < least_summed - 1) return "";
     const Row& before = table_.rows_[plain_.back()];
-    const auto equals = [&](const auto& statistic) {
-      return every_cell(index,
-                        [&](const Cell& shown, std::size_t at) { return rounds_to(statistic(at), shown); });
-    };
     const bool is_set_apart =
         left < edge_rows && !is_beside(row.line, before.line) && group_.front().count == all_.front().count;
     if (row.label == before.label && !is_set_apart) {
       // Among few, a point that is not the last may be such by chance.
       if (upwards_ || left >= edge_rows || plain_.size() < (left == 0 ? least_summed : edge_rows)) return "";
-      return sum_or_mean(index, all_);
+      if (const std::string_view kind = sum_or_mean(index, all_); !kind.empty()) return kind;
+      // The last corner of a flat grid is the others' maximum, and any row of an even load is.
+      return table_.are_points_ && !is_in_a_grid(index) ? other_statistic(index, 0) : "";
     }
     for (const std::vector<Moments>* of : {&all_, &group_}) {
       if (of->front().count < 2) continue;
@@ -155,15 +190,7 @@ class SummaryRows::Scan {
     // A label that points have too, such as a kind of seabed, marks nothing.
     const auto has_this_label = [&](std::size_t other) { return table_.rows_[other].label == row.label; };
     if (!is_set_apart && std::ranges::any_of(plain_, has_this_label)) return "";
-    if (equals([&](std::size_t at) { return all_[at].most; })) return "their maximum";
-    if (equals([&](std::size_t at) { return all_[at].least; })) return "their minimum";
-    if (equals([&](std::size_t at) { return all_[at].most - all_[at].least; })) return "their range";
-    for (const double lost : {0, 1}) {
-      const auto variance = [&](std::size_t at) { return all_[at].squares / (all_[at].count - lost); };
-      if (equals(variance) || equals([&](std::size_t at) { return std::sqrt(variance(at)); }))
-        return "their spread";
-    }
-    if (equals([&](std::size_t at) { return median(at); })) return "their median";
+    if (const std::string_view kind = other_statistic(index, 1); !kind.empty()) return kind;
     const bool is_footer =
         is_set_apart && !upwards_ && plain_.size() >= edge_rows && row.label != before.label;
     return is_footer ? "it stands apart, under a label of its own" : "";

@@ -11,6 +11,8 @@ namespace bem {
 
 class SummaryRows {
  public:
+  explicit SummaryRows(bool are_points) : are_points_(are_points) {}
+
   // Notes the table's current row. `values` are those of its used columns.
   void add(const Table& table, std::span<const double> values);
   // Fails if a row could be either, and the user has not said which. `could_be` may rule out that so many are
@@ -32,6 +34,7 @@ class SummaryRows {
 
   void find_odd_labels(const Answers& answers, std::map<std::size_t, std::string_view>& found) const;
 
+  bool are_points_;
   std::vector<Row> rows_;
   std::vector<Cell> cells_;           // Row by row.
   std::vector<std::uint32_t> forms_;  // Of the unused cells, row by row.

@@ -237,6 +237,24 @@ TEST(Readers, ASummaryWithNoLabelIsFoundBeforeAnotherOrAfterAGap) {
   EXPECT_EQ(refusal("x,y,z,bed\n0,0,-5,sand\n100,0,-5,mud\n0,100,-5,mud\n100,100,-5,sand\n"), "accepted");
 }
 
+TEST(Readers, AnUnlabelledStatisticOrARowOfColumnNumbersIsAQuestion) {
+  std::string turned;
+  std::string flat;
+  for (int x = 0; x < 6; ++x) {
+    for (int y = 0; y < 6; ++y) {
+      turned += fmt::format("{},{},{}\n", 10 * x + y, 10 * y - x, -20 - x * y % 3);
+      flat += fmt::format("{},{},-20\n", 100 * x, 100 * y + x % 2 * 50);
+    }
+  }
+  EXPECT_EQ(refusal(turned), "accepted");
+  EXPECT_EQ(refusal(flat), "accepted");
+  EXPECT_THAT(refusal(turned + "55,50,-20\n"), HasSubstr("(their maximum); give --take-lines in:37"));
+  EXPECT_THAT(refusal(turned + "0,-5,-22\n55,50,-20\n"), HasSubstr("--skip-lines in:37-38"));
+  EXPECT_THAT(refusal(ten_points("{1}") + "450,200,-9.5\n"), HasSubstr("(their median)"));
+  EXPECT_THAT(refusal("1,2,3\n" + turned), HasSubstr("the names of the columns; give --take-lines in:1"));
+  EXPECT_EQ(refusal("x,y,z\n1,2,3\n" + ten_points("{1}")), "accepted");
+}
+
 TEST(Readers, NoPointPassesForATitle) {
   const std::string rows = ten_points("{1}");
   for (const std::string top :
