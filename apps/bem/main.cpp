@@ -185,7 +185,6 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
                         .machines = options.machines};
   std::vector<troth::future<Solution>> solutions;
   const std::vector<std::uint32_t> turns = deal_turns(systems);
-  const std::uint32_t in_turn = (systems + troth::machines() - 1) / troth::machines();
   for (std::uint32_t index = 0; index < systems; ++index) {
     auto [hints, team] =
         hmatrix::hints_for_system(true, turns[index], systems, unknowns, {.shared_strip = options.strip});
@@ -194,12 +193,7 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
     SystemPlan plan{frequency, 2 * std::numbers::pi * frequency / options.sound_speed, hints, index == 0};
     if (options.save_factors) plan.save_to = factor_file(options, index);
     if (!options.factor_files.empty()) plan.load_from = options.factor_files[index];
-    // They run in turn, as many at a time as there are machines, and the first of each round stands for all.
-    if (turns[index] % troth::machines() == 0) {
-      const std::uint32_t round = turns[index] / troth::machines();
-      plan.progress_share = 1.0 / in_turn;
-      plan.progress_before = round * plan.progress_share;
-    }
+    plan.part = troth::part(turns[index], systems);
     solutions.push_back(troth::spawn<start_system>(team, problem, plan));
   }
   return troth::spawn<start_report>(shape, inputs.drawing, solutions);

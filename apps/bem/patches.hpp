@@ -27,9 +27,10 @@ struct Patches {
     std::vector<std::uint32_t> neighbours;  // The patches with cells in the view, in order.
   };
 
-  // A stretch of the job's progress.
+  // A stretch of a system's progress.
   struct Progress {
     double before, share;
+    troth::team part;
   };
 
   Whole matrix;
@@ -48,8 +49,9 @@ struct Patches {
       result.patches.push_back(
           {troth::spawn<factor_view>(
                result.at(k), tree, matrix.op_of(k), discs, around, matrix.hints.first_priority + k * stagger,
-               k < own ? Progress{progress.before + progress.share * k / own, progress.share / own}
-                       : Progress{0, 0}),
+               k < own
+                   ? Progress{progress.before + progress.share * k / own, progress.share / own, progress.part}
+                   : Progress{}),
            around.patches});
     }
     return result;
@@ -175,6 +177,7 @@ struct Patches {
                      troth::ready(Layer<T>{Geometry::of(cells, std::move(triangles)), layer.wavenumber}),
                      troth::ready(hmatrix::to_buffer(clustering.boxes))};
     hmatrix::Accuracy accuracy = view_settings.accuracy();
+    accuracy.progress_part = progress.part;
     accuracy.progress_before = static_cast<float>(progress.before);
     accuracy.progress_a_row = static_cast<float>(progress.share / size);
     return {hmatrix::factor(view, accuracy), std::move(ordered)};

@@ -123,7 +123,7 @@ Solution accept(const Problem& problem, const SystemPlan& plan, Solution solutio
               "for its wavelength"));
   }
   if (problem.surface.has_triangles()) solution.quadrature_error = quadrature_error;
-  troth::progress(plan.progress_before + plan.progress_share);
+  troth::progress(1, plan.part);
   return solution;
 }
 
@@ -191,8 +191,8 @@ troth::future<Factored> start_factors(hmatrix::Crew crew, const Problem& problem
   fit_to_crew(plan.hints, problem.settings.layout(problem.unknowns).tree, crew);
   const Work work = prepare(problem, plan, problem.settings, Method::hlu);
   hmatrix::Accuracy accuracy = problem.settings.accuracy();
-  accuracy.progress_before = static_cast<float>(plan.progress_before);
-  accuracy.progress_a_row = static_cast<float>(share_of_factoring * plan.progress_share / problem.unknowns);
+  accuracy.progress_part = plan.part;
+  accuracy.progress_a_row = static_cast<float>(share_of_factoring / problem.unknowns);
   if (plan.load_from.empty()) return troth::ready(with_census(work, hmatrix::factor(work.matrix, accuracy)));
   return troth::spawn<with_census>(work, Archive::load(work.matrix, accuracy, plan.load_from));
 }
@@ -244,9 +244,8 @@ troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPla
   hmatrix::Settings settings = problem.settings;
   settings.panel_size = problem.patch_size;
   const Work work = prepare(problem, plan, settings, Method::patches);
-  const Iteration iteration{work.matrix,
-                            Patches<T>::start(work.matrix, boxes, plan.wavenumber,
-                                              {plan.progress_before, share_of_views * plan.progress_share})};
+  const Iteration iteration{
+      work.matrix, Patches<T>::start(work.matrix, boxes, plan.wavenumber, {0, share_of_views, plan.part})};
   const auto attempt = troth::spawn<check_patches>(
       work, work.matrix.boxes, iteration,
       hmatrix::Refinement<Layer<T>, Iteration>::start(work.matrix, iteration, settings.tolerance,

@@ -35,9 +35,7 @@ struct SystemPlan {
   bool take_census = false;
   std::string save_to;  // The name of a file of factors, if any.
   std::string load_from;
-  // The part of the job's progress that this system stands for.
-  double progress_before = 0;
-  double progress_share = 0;
+  troth::team part;  // Of the job's progress.
 };
 
 // Its arrays are the bytes of numbers, by cell or receiver and then by right-hand side.

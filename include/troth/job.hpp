@@ -34,8 +34,9 @@ struct report {
 [[nodiscard]] future<buffer<char>> standard_input();
 
 // Says how much of the job is done, from 0 to 1, for `troth wait`, `status` and the dashboard. Any task may
-// call it, and the largest value so far counts. It never changes a result.
-void progress(double fraction);
+// call it, and the largest value so far counts. It never changes a result. With part(k, n), it tells of the
+// k-th of n equal parts, and the job shows their mean.
+void progress(double fraction, team part = {});
 
 namespace detail {
 

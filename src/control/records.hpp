@@ -99,8 +99,9 @@ struct Effort {
   std::uint64_t tasks = 0;
   double work_seconds = 0;
   double fraction = -1;  // by the program's own word; negative if it gives none
+  launch::PartProgress parts{};
 };
-TROTH_JSON(Effort, tasks, work_seconds, fraction)
+TROTH_JSON(Effort, tasks, work_seconds, fraction, parts)
 
 // A job's groups, as its dispatcher counts them.
 struct GroupTally {
@@ -402,6 +403,7 @@ struct Tally {
   double cpu_seconds = 0;
   double work_seconds = 0;
   double fraction = -1;
+  launch::PartProgress parts{};
   std::string note;
   std::int64_t epoch = -1;
   // One bit for each machine whose parts of `epoch` all have two copies. A count would be wrong while a
@@ -416,7 +418,7 @@ struct Tally {
   std::int64_t final_epoch = -1;  // cuts from this one on began after the latest pause did
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
-           cpu_seconds, work_seconds, fraction, note, epoch, safe, failed_epoch, uncopied_epoch,
+           cpu_seconds, work_seconds, fraction, parts, note, epoch, safe, failed_epoch, uncopied_epoch,
            histories_would_fit, histories_would_not_fit, groups, final_epoch, longest_task_seconds)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token

@@ -10,7 +10,7 @@
 // Node to keeper, by "type":
 //   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
 //                `pauses` says that it knows `pause`.
-//   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, note,
+//   progress     {tasks, waiting, ready, memory_bytes, network_bytes, work_seconds, fraction, parts, note,
 //                 nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
 //                something for `status` to show, such as why checkpoints are held up.
@@ -82,6 +82,7 @@
 
 #include "launch/copies.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/part_progress.hpp"
 
 namespace troth::launch {
 

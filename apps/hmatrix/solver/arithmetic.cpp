@@ -159,7 +159,8 @@ Matrix<T> Arithmetic<T>::add_dense(const Settings& settings, Block block, const 
   };
   if (!factorize) return Matrix::computed(matrix.precision, matrix.rows, matrix.columns, add);
   if (settings.progress_a_row != 0)
-    troth::progress(settings.progress_before + settings.progress_a_row * static_cast<float>(block.rows.end));
+    troth::progress(settings.progress_before + settings.progress_a_row * static_cast<float>(block.rows.end),
+                    settings.progress_part);
   const Scratch<T> room(matrix.rows, matrix.columns + 1);
   const Scratch<T> transposed(matrix.rows, matrix.columns);
   add(room.column_range(0, matrix.columns));

@@ -5,6 +5,7 @@
 
 #include "hmatrix/kernels.hpp"
 #include "hmatrix/numerics/truncation.hpp"
+#include "troth/hints.hpp"
 
 namespace hmatrix {
 
@@ -14,6 +15,7 @@ struct Accuracy {
   // What each pivot tells troth::progress: the first, plus the second for each row so far.
   float progress_before = 0;
   float progress_a_row = 0;
+  troth::team progress_part{};
 };
 
 // Those between the first and the last only say how the matrix is cut into tasks. That changes the rounding.

@@ -37,6 +37,7 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
   for (const auto count : GroupTally::events)
     tally.groups.*count = std::max(tally.groups.*count, earlier.groups.*count);
   tally.fraction = std::max(tally.fraction, earlier.fraction);
+  tally.parts.include(earlier.parts);
   return tally;
 }
 
@@ -102,7 +103,7 @@ void Job::note_spent(const Tally& tally) {
     record_.groups.*count = std::max(record_.groups.*count, tally.groups.*count);
   record_.earlier_cpu_seconds += tally.cpu_seconds;
   record_.earlier_network_bytes += tally.network_bytes;
-  if (tally.fraction >= 0)
+  if (tally.fraction >= 0 || tally.parts.count != 0)
     record_.checkpoint_effort.fraction = std::max(record_.checkpoint_effort.fraction, 0.0);
 }
 

@@ -9,27 +9,29 @@ namespace troth::keeper {
 class JobProgress {
  public:
   // Between attempts, a job stands where its checkpoint does.
-  explicit JobProgress(const Effort& checkpoint) : start_(checkpoint) {}
+  explicit JobProgress(const Effort& checkpoint) : start_(checkpoint), since_{.parts = checkpoint.parts} {}
 
   // The attempt's own count of the tasks that it restored, which is exact, unlike the one taken at the
   // commit.
   void note_restored(std::uint64_t tasks) {
     start_.work_seconds *= static_cast<double>(tasks) / std::max(1.0, static_cast<double>(start_.tasks));
     start_.tasks = tasks;
-    if (tasks == 0) start_.fraction = std::min(start_.fraction, 0.0);
+    if (tasks == 0) start_ = {.fraction = std::min(start_.fraction, 0.0)};
   }
 
   void note(const Tally& tally, Instant at) {
-    since_ = {tally.tasks, tally.work_seconds, tally.fraction};
-    if (tally.fraction <= std::max(0.0, start_.fraction) || tally.fraction <= latest_.fraction) return;
-    latest_ = {tally.fraction, at};
+    since_ = {tally.tasks, tally.work_seconds, tally.fraction, start_.parts};
+    since_.parts.include(tally.parts);
+    since_.fraction = std::max(since_.fraction, since_.parts.fraction());
+    if (since_.fraction <= std::max({0.0, start_.fraction, latest_.fraction})) return;
+    latest_ = {since_.fraction, at};
     if (first_.fraction < 0) first_ = latest_;
   }
 
   [[nodiscard]] const Effort& at_start() const { return start_; }
   [[nodiscard]] Effort total() const {
     return {start_.tasks + since_.tasks, start_.work_seconds + since_.work_seconds,
-            std::max(start_.fraction, since_.fraction)};
+            std::max(start_.fraction, since_.fraction), since_.parts};
   }
 
   // Adds the keys of a job that has not ended. The pace is this attempt's, since its machines may be others.

@@ -217,6 +217,7 @@ void GroupPlan::free_machines(Group& group) {
   }
   past_.cpu_seconds += group.tally.cpu_seconds;
   past_.fraction = std::max(past_.fraction, group.tally.fraction);
+  past_.parts.include(group.tally.parts);
   group.order.layout = nullptr;
   group.order.partners.clear();
 }

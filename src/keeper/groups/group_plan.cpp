@@ -343,6 +343,7 @@ Tally GroupPlan::tally() const {
                   .memory_bytes = own.memory_bytes,
                   .cpu_seconds = own.cpu_seconds,
                   .fraction = own.fraction,
+                  .parts = own.parts,
                   .note = own.note});
     total.groups += {.running = 1,
                      .tasks = group.is_challenger ? 0 : group.tasks(),

@@ -14,6 +14,7 @@
 #include "runtime/domain/bindings.hpp"
 #include "runtime/domain/budget.hpp"
 #include "runtime/domain/cell_table.hpp"
+#include "runtime/domain/claimed_progress.hpp"
 #include "runtime/domain/decoded_cache.hpp"
 #include "runtime/domain/disk.hpp"
 #include "runtime/domain/error_ledger.hpp"
@@ -150,7 +151,7 @@ struct Domain {
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   Tally network_bytes;
   ErrorLedger errors;
-  std::atomic<double> progress{-1};            // the most that a task has claimed
+  ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};

@@ -4,8 +4,10 @@
 #include <random>
 
 #include "cli/trace/trace_store.hpp"
+#include "control/policy.hpp"
 #include "keeper/coordinator/efficiency.hpp"
 #include "keeper/coordinator/job_progress.hpp"
+#include "runtime/domain/claimed_progress.hpp"
 
 namespace troth {
 namespace {
@@ -74,6 +76,35 @@ TEST(JobProgress, TheEndIsJudgedByThisAttemptsPace) {
   EXPECT_EQ(at(25), (Json{{"tasks", 120}, {"progress", 0.75}, {"seconds_left", 15.0}}));
   EXPECT_TRUE(at(41)["seconds_left"].is_null());
   EXPECT_DOUBLE_EQ(progress.total().work_seconds, 12);
+}
+
+TEST(JobProgress, EveryPartCountsOnceWhoeverReportsIt) {
+  const auto tally_of = [](std::initializer_list<std::pair<std::uint32_t, double>> claims) {
+    runtime::ClaimedProgress domain;
+    for (const auto& [index, fraction] : claims) domain.claim(fraction, part(index, 4));
+    return Json{{"fraction", domain.whole()}, {"parts", domain.parts()}}.get<keeper::Tally>();
+  };
+  keeper::Tally tally = tally_of({{3, 0.96}, {3, 0.2}});
+  merge(tally, tally_of({{1, 1.0}, {3, 0.5}}));
+  merge(tally, tally_of({}));
+  keeper::JobProgress first({});
+  first.note(tally, {});
+  EXPECT_NEAR(first.total().fraction, 0.49, 0.01);
+
+  keeper::JobProgress second(Json(first.total()).get<keeper::Effort>());
+  second.note_restored(1);
+  second.note(tally_of({{0, 1.0}, {3, 1.0}}), {});
+  EXPECT_DOUBLE_EQ(second.total().fraction, 0.75);
+  second.note_restored(0);
+  second.note(tally_of({{2, 1.0}}), {});
+  EXPECT_DOUBLE_EQ(second.total().fraction, 0.25);
+}
+
+TEST(JobProgress, ManyPartsTakeNoMoreRoom) {
+  runtime::ClaimedProgress domain;
+  for (std::uint32_t index = 70'000; index < 100'000; ++index) domain.claim(1, part(index, 100'000));
+  EXPECT_NEAR(domain.parts().fraction(), 0.3, 0.001);
+  EXPECT_LT(domain.parts().levels.size(), 2000U);
 }
 
 TEST(Efficiency, ParallelismCountsTheWorkBeforeTheCheckpoint) {
