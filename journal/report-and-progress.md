@@ -5,6 +5,22 @@
 A program says `troth::progress(fraction)`, and the job shows the largest value. Adding up shares would suit many independent systems better, but a
 sum must be saved in checkpoints and must not count a replayed task twice. A maximum needs neither, and rides on the reports that keepers already merge.
 
+That failed for sweeps. Programs guessed the order in which their systems would run, and `troth-hlu --systems 4` showed 96% at half of its run.
+
+| Option | Verdict |
+|---|---|
+| A sum of shares | Still needs saving, and two racing runs of a group would both count. Not built. |
+| Count the groups that are done | Says nothing for four systems on four machines, or without groups. Not built. |
+| A maximum for each part, as a string with a character for each | Chosen. It is at most 4 kB, and a machine sends only the stretch that it has. |
+
+Four systems of 16,384 unknowns, on stand-ins of one worker, in single runs:
+
+| Share of the run | 25% | 50% | 75% | 95% |
+|---|---|---|---|---|
+| Two machines, with groups | 23% | 47% | 73% | 89% |
+| Two, without | 23% | 45% | 75% | 90% |
+| One | 23% | 47% | 69% | 90% |
+
 ## Time by function
 
 Counting every task would add a load and a store to a path of about 150 ns. The clock is already read for every task over 4 µs and for one short task in 61,

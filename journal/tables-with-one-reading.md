@@ -54,3 +54,9 @@ It passes 10% at a tolerance of 1e-4. Tying it to the tolerance would refuse eve
 | The same at 40 Hz, about five cells to a wavelength | 7.2e-6 | 2.9e-2 |
 | Graded soundings | 2.2e-5 | 1.1e-3 |
 | A sphere of 512 cells at 600 Hz, and at 750 Hz, near a resonance | 1.8e-8, 1.9e-8 | 6.8e-3, 6.3e-2 |
+
+## Rows with no label
+
+An unlabelled row of maxima passed for a point, because the last corner of a flat grid is one too. Asking about both would give every flat grid an option.
+So such a row is a question unless three other points make a rectangle with it. Extremes must then match in full: with rounding, the `1` that ends a line of `0.8`, `0.9` is their maximum.
+A first row of `1,2,3` is a question, as `0,1,2` was. What is left has the very bytes of data, and is stated among the conditions in docs/guarantees.md.

@@ -11,6 +11,9 @@ using Number = HMATRIX_SCALAR;
 using Op = KernelMatrix<Number>;
 using Panel = Matrix<Number>;
 
+// A smaller system is solved sooner than a group's processes start.
+constexpr std::uint32_t least_in_a_group = 4096;
+
 // What becomes of each entry between the caller's order and the tree's.
 struct Conversion {
   bool scales = false;
@@ -135,6 +138,37 @@ troth::future<troth::file> save_in_team(troth::team team, const Factorization<Op
   return troth::spawn<Archive<Op>::save>({.team = team}, lu, name);
 }
 
+Solver<Number> start_in_turn(std::uint32_t turn, const AnyKernel<Number>& kernel,
+                             const troth::future<NumberedPoints>& points, std::uint32_t unknowns,
+                             const Settings& settings, const std::string& file) {
+  const Layout layout = settings.layout(unknowns);
+  const auto clusters = cluster(layout.tree, {points});
+  const Hierarchy<Op> matrix{.layout = layout,
+                             .hints = {.first_priority = turn * std::int64_t{4 * Settings::most_unknowns}},
+                             .op = troth::spawn<Op::ordered>(kernel, points, clusters),
+                             .boxes = boxes_of(clusters),
+                             .smooth = kernel.calls().smooth};
+  // Whether the factors will be saved is not known yet.
+  const auto crew = Footprint<Op>::crew_for(
+      matrix, settings.tolerance, {.saves = true, .keeps_operator = settings.many_solves, .turn = turn});
+  const auto team = team_of(crew);
+  const auto lu = troth::spawn<enter_team>(crew, matrix, settings.accuracy(), file);
+  return {lu, settings.many_solves ? troth::spawn<prove<Op>>(lu, team) : troth::spawn<unproved>(lu, team),
+          clusters, team};
+}
+
+troth::future<Solver<Number>> start_system(const AnyKernel<Number>& kernel,
+                                           const troth::future<NumberedPoints>& points,
+                                           std::uint32_t unknowns, const Settings& settings,
+                                           const std::string& file) {
+  return troth::spawn<start_in_turn>(take_turn(), kernel, points, unknowns, settings, file);
+}
+
+template <auto member>
+auto member_of(const Solver<Number>& lu) {
+  return lu.*member;
+}
+
 }  // namespace
 
 template <class T>
@@ -144,36 +178,31 @@ Solver<T> detail::Compiled<T>::start(std::span<const Point> points, const AnyKer
   const auto unknowns = static_cast<std::uint32_t>(points.size());
   NumberedPoints numbered(unknowns);
   for (std::uint32_t i = 0; i < unknowns; ++i) numbered.mutable_data()[i] = {points[i], i};
-  const auto shared = troth::ready(std::move(numbered));
-  const Layout layout = settings.layout(unknowns);
-  const auto clusters = cluster(layout.tree, {shared});
-  const Hierarchy<Op> matrix{.layout = layout,
-                             .hints = {},
-                             .op = troth::spawn<Op::ordered>(kernel, shared, clusters),
-                             .boxes = boxes_of(clusters),
-                             .smooth = kernel.calls().smooth};
-  // Whether the factors will be saved is not known yet.
-  const auto crew = Footprint<Op>::crew_for(matrix, settings.tolerance,
-                                            {.saves = true, .keeps_operator = settings.many_solves});
-  const auto team = team_of(crew);
-  const auto lu = troth::spawn<enter_team>(crew, matrix, settings.accuracy(), file);
-  return {lu, settings.many_solves ? troth::spawn<prove<Op>>(lu, team) : troth::spawn<unproved>(lu, team),
-          clusters, team};
+  const auto stage = [&](troth::stage which) {
+    return unknowns >= least_in_a_group ? which : troth::stage::none;
+  };
+  const auto lu = troth::spawn<start_system>({.may_group = stage(troth::stage::first)}, kernel,
+                                             troth::ready(std::move(numbered)), unknowns, settings, file);
+  const troth::hints middle{.may_group = stage(troth::stage::middle)};
+  return {troth::spawn<member_of<&Solver<T>::factorization>>(middle, lu),
+          troth::spawn<member_of<&Solver<T>::proved>>(middle, lu),
+          troth::spawn<member_of<&Solver<T>::clusters>>(middle, lu),
+          troth::spawn<member_of<&Solver<T>::team>>(middle, lu), stage(troth::stage::last)};
 }
 
 template <class T>
 troth::future<Solution<T>> detail::Compiled<T>::solve(const Solver<T>& lu, bool adjoint, Matrix<T> b) {
-  return troth::spawn<start_solve>(lu.proved, lu.clusters, adjoint, std::move(b));
+  return troth::spawn<start_solve>({.may_group = lu.solves}, lu.proved, lu.clusters, adjoint, std::move(b));
 }
 
 template <class T>
 troth::future<Matrix<T>> detail::Compiled<T>::multiply(const Solver<T>& lu, Matrix<T> x) {
-  return troth::spawn<start_product>(lu.proved, lu.clusters, std::move(x));
+  return troth::spawn<start_product>({.may_group = lu.solves}, lu.proved, lu.clusters, std::move(x));
 }
 
 template <class T>
 troth::future<bool> detail::Compiled<T>::is_proved(const Solver<T>& lu) {
-  return troth::spawn<holds>(lu.proved);
+  return troth::spawn<holds>({.may_group = lu.solves}, lu.proved);
 }
 
 template <class T>

@@ -25,6 +25,7 @@ struct Solver {
   troth::future<Proved<KernelMatrix<T>>> proved;
   troth::future<Clusters> clusters;
   troth::future<troth::team> team;
+  troth::stage solves = troth::stage::none;  // Their hint.
 };
 
 template <class Kernel>

@@ -80,6 +80,76 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
   EXPECT_EQ(run_seeds(1, four, program_of<feeder>(256, 2 + 3 * 256))[Probe::out_of_memory], 0U);
 }
 
+// Of four blocks, the first `Held` are also read by a task that is no stage. Other work takes `BusyMs`.
+template <Count Held, Count BusyMs = 0>
+future<Count> stages(const Arguments& /*unused*/) {
+  std::vector<future<Count>> words{spawn<toil>(BusyMs)};
+  for (Count each = 0; each < 4; ++each) {
+    const future<Block> block = spawn<filled>({.may_group = stage::first}, std::size_t{6} << 20, each);
+    words.push_back(spawn<word_of>({.may_group = stage::last}, block));
+    if (each < Held) static_cast<void>(spawn<word_of>(block));
+  }
+  return spawn<add_up>(words);
+}
+
+TEST(Groups, StagesFormGroupsUnlessALargeResultIsReadOutside) {
+  for (const auto& [program, groups] :
+       {std::pair(program_of<stages<0>>(7, 11), 4U), std::pair(program_of<stages<1>>(7, 12), 3U),
+        std::pair(program_of<stages<4>>(7, 15), 0U)}) {
+    const Probes probes = run_seeds(1, four, program);
+    EXPECT_EQ(probes[Probe::groups_run], groups);
+    EXPECT_EQ(probes[Probe::ungrouped], 0U);
+  }
+}
+
+TEST(Groups, StagesDoNotWaitLongForOtherWork) {
+  EXPECT_EQ(run_seeds(1, four, program_of<stages<0, 500>>(7, 11))[Probe::groups_run], 4U);
+  EXPECT_EQ(run_seeds(1, four, program_of<stages<0, 1500>>(7, 11))[Probe::groups_run], 0U);
+}
+
+TEST(Groups, StagesThatStartInABusyJobOutlastFaults) {
+  run_seeds(1, 30, [](std::uint64_t seed) {
+    Settings settings = four;
+    settings.seed = seed;
+    settings.checkpoint_interval = 20ms;
+    settings.loss = {.at = 990ms + seed * 5ms};
+    return simulate(settings, program_of<stages<0, 1500>>(7, 11));
+  });
+}
+
+Count same(Count word) { return word; }
+
+future<Count> slow_stages(const Arguments& /*unused*/) {
+  std::vector<future<Count>> ones;
+  for (Count each = 0; each < 4; ++each) {
+    const auto first = spawn<toil>({.may_group = stage::first}, Count{2900});
+    ones.push_back(spawn<same>({.may_group = stage::last}, spawn<same>({.may_group = stage::middle}, first)));
+  }
+  return spawn<add_up>(ones);
+}
+
+TEST(Groups, StagesAreTheSameGroupsAfterARestore) {
+  Settings settings = four;
+  settings.checkpoint_interval = 100ms;
+  settings.loss = {.at = 1500ms};
+  const Probes probes = run_seeds(8, settings, program_of<slow_stages>(4, 14));
+  EXPECT_EQ(probes[Probe::groups_run], 8 * 4U);
+  EXPECT_EQ(probes[Probe::groups_kept], 8 * 4U);
+}
+
+future<Count> late_followers(const Arguments& /*unused*/) {
+  std::vector<future<Count>> words{spawn<toilers<2>>({.group = true}, Arguments{})};
+  for (Count each = 0; each < 4; ++each) {
+    const future<Block> block = spawn<filled>(std::size_t{1} << 20, spawn<toil>(Count{10}));
+    words.push_back(spawn<word_of>({.may_group = stage::last}, block));
+  }
+  return spawn<add_up>(words);
+}
+
+TEST(Groups, AStageThatFollowsNoOtherIsNoGroup) {
+  EXPECT_EQ(run_seeds(1, four, program_of<late_followers>(6, 18))[Probe::groups_run], 2U);
+}
+
 constexpr std::size_t cold_bytes = 8192;
 
 Count words_of(const Block& first, const Block& second, const Block& shared) {

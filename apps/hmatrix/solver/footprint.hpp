@@ -12,6 +12,7 @@ struct Workload {
   std::uint32_t right_hand_sides = 1;
   bool saves = false;
   bool keeps_operator = false;
+  std::uint32_t turn = 0;  // Among the systems that share the team.
 };
 
 template <Operator Op>
@@ -24,8 +25,8 @@ class Footprint {
     for (std::uint32_t i = 0; i < sampled_rows; ++i) {
       const auto row = static_cast<std::uint32_t>((i + fraction(i + 1)) * unknowns / sampled_rows);
       // The operator is large, and goes to no machine that may not be used.
-      rows.push_back(troth::spawn<measure_row>({.team = first_machines(1)}, matrix.layout, matrix.op,
-                                               matrix.boxes, tolerance, row));
+      rows.push_back(troth::spawn<measure_row>({.team = first_machines(1, workload.turn)}, matrix.layout,
+                                               matrix.op, matrix.boxes, tolerance, row));
     }
     return troth::spawn<choose>(unknowns, tolerance, workload, !matrix.smooth,
                                 matrix.needs_every_entry(tolerance / 100), rows);
@@ -99,7 +100,8 @@ class Footprint {
     return choose_crew({.unknowns = unknowns,
                         .bytes = a_row * sizeof(T) * unknowns,
                         .factoring = (assembly + arithmetic) * unknowns,
-                        .residuals = check * unknowns});
+                        .residuals = check * unknowns,
+                        .turn = workload.turn});
   }
 };
 

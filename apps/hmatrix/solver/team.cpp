@@ -1,5 +1,6 @@
 #include "hmatrix/solver/team.hpp"
 
+#include <atomic>
 #include <chrono>
 #include <cmath>
 #include <ctime>
@@ -77,13 +78,20 @@ troth::future<Crew> time_trip(Probe probe) {
         std::min(probe.supply.round_trip, 1e-9 * static_cast<double>(now_ns - probe.sent_ns));
   }
   if (probe.trips_left-- == 0)
-    return troth::ready(Crew{first_machines(machines_for(probe.demand, probe.supply)),
+    return troth::ready(Crew{first_machines(machines_for(probe.demand, probe.supply), probe.demand.turn),
                              probe.supply.round_trip < slowest_near_trip});
   probe.sent_ns = now_ns;
   return troth::spawn<time_trip>(pinned_to(0), troth::spawn<echo>(pinned_to(1), probe));
 }
 
+std::uint32_t next_turn() {
+  static std::atomic<std::uint32_t> turns{0};
+  return turns++;
+}
+
 }  // namespace
+
+troth::future<std::uint32_t> take_turn() { return troth::spawn<next_turn>(pinned_to(0)); }
 
 double thread_seconds() {
   timespec time{};
@@ -102,7 +110,7 @@ std::uint32_t machines_for(const Demand& demand, const Supply& supply) {
 
 troth::future<Crew> choose_crew(const Demand& demand) {
   Supply supply{troth::machines(), troth::cores(), static_cast<double>(troth::memory_bytes())};
-  if (machines_for(demand, supply) == 1) return troth::ready(Crew{first_machines(1)});
+  if (machines_for(demand, supply) == 1) return troth::ready(Crew{first_machines(1, demand.turn)});
   supply.round_trip = std::numeric_limits<double>::infinity();
   return troth::spawn<time_trip>(pinned_to(0), Probe{demand, supply});
 }

@@ -10,10 +10,14 @@
 
 namespace hmatrix {
 
-// At least `count` of the current team's machines, or all of them.
-inline troth::team first_machines(std::uint32_t count) {
-  return troth::part(0, std::max(1U, troth::machines() / count));
+// At least `count` of the current team's machines, or all of them. Each turn gets the next ones.
+inline troth::team first_machines(std::uint32_t count, std::uint32_t turn = 0) {
+  const std::uint32_t parts = std::max(1U, troth::machines() / count);
+  return troth::part(turn % parts, parts);
 }
+
+// Numbers the systems that the current team starts, so that they do not all take the same machines.
+troth::future<std::uint32_t> take_turn();
 
 // The processor time of the calling thread.
 double thread_seconds();
@@ -24,6 +28,7 @@ struct Demand {
   double bytes = 0;
   double factoring = 0;
   double residuals = 0;
+  std::uint32_t turn = 0;
 };
 
 // What a team offers.

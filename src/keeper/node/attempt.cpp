@@ -279,6 +279,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   } else if (type == "groups_failed") {
     complain({Trouble::ungrouped, message.at("error")});
   } else if (type == "groups" || (type == "done" && !order_.bundles.empty())) {
+    domain.progress.parts.include(message.value("parts", launch::PartProgress()));
     events_.on_groups(message, prepared_->folder / "result");
   } else if (type == "done") {
     on_done(message);

@@ -153,6 +153,7 @@ struct Domain {
   ErrorLedger errors;
   ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
+  std::atomic<Waiter*> newly_withheld{nullptr};
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
 };

@@ -24,6 +24,9 @@ struct TaskSpec {
   // Its arguments end with what an earlier run did; see task/saved_segment.hpp.
   static constexpr std::uint16_t begun = 128;
   static constexpr std::uint16_t group = 256;  // see job/groups.hpp
+  // With `group`, these are hints::may_group.
+  static constexpr std::uint16_t leads = 512;
+  static constexpr std::uint16_t follows = 1024;
 
   std::uint64_t name = 0;  // from its parent's name and its ordinal, so the same in every run
   std::int64_t priority = 0;

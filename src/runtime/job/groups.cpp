@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/pending/disjoint_sets.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "runtime/job/group_run.hpp"
 #include "runtime/store/block_store.hpp"
@@ -17,6 +16,8 @@ constexpr std::size_t most_groups_out = 16384;
 // Results all come to one domain, where the tasks themselves would have left them on many.
 constexpr std::size_t results_share = 2;  // of the budget
 constexpr std::size_t slight_result_bytes = 4096;
+// The program did not ask for its library's calls to wait behind all its other work.
+constexpr std::chrono::seconds patience_of_stages{1};
 
 // Which of some tasks makes each promise. A task is tied to one of its own team whose future it is given.
 class Ties {
@@ -66,6 +67,48 @@ std::vector<std::vector<Task*>> tied_sets(std::span<Task* const> tasks) {
   return all;
 }
 
+bool is_stage(const Task* task) { return (task->spec.flags & (TaskSpec::leads | TaskSpec::follows)) != 0; }
+
+// Which results of a tied set anything else could read. Requires a quiet job: nothing runs, and a handle can
+// be had only from one who has it.
+std::vector<bool> read_outside(std::span<Task* const> set) {
+  std::vector<std::uint32_t> handles(set.size(), 1);
+  Ties(set).each([&](std::uint32_t /*reader*/, std::uint32_t maker) { ++handles[maker]; });
+  std::vector<bool> is_read;
+  for (const Task* const task : set) {
+    const std::uint32_t all = task->result->references.load() & ~linked_bit;
+    is_read.push_back(task->result->away || all != handles[is_read.size()]);
+  }
+  return is_read;
+}
+
+// As a group, it would have a large value copied out or in.
+bool shares_large_values(std::span<Task* const> set) {
+  const std::vector<bool> is_read = read_outside(set);
+  std::vector<bool> has_leader(set.size());
+  Ties(set).each([&](std::uint32_t reader, std::uint32_t maker) {
+    if ((set[maker]->spec.flags & TaskSpec::leads) != 0) has_leader[reader] = true;
+  });
+  for (std::size_t index = 0; index < set.size(); ++index) {
+    const auto flags = set[index]->spec.flags;
+    if ((flags & TaskSpec::leads) != 0 && is_read[index]) return true;
+    if ((flags & TaskSpec::follows) != 0 && !has_leader[index]) return true;
+  }
+  return false;
+}
+
+// Takes out the stages that form no group.
+std::vector<Task*> take_shared_stages(std::vector<Task*>& tasks) {
+  std::vector<Task*> shared;
+  if (std::ranges::none_of(tasks, is_stage)) return shared;
+  for (const std::vector<Task*>& set : tied_sets(tasks)) {
+    if (shares_large_values(set)) std::ranges::copy_if(set, std::back_inserter(shared), is_stage);
+  }
+  const boost::unordered_flat_set<Task*> taken(shared.begin(), shared.end());
+  std::erase_if(tasks, [&](Task* task) { return taken.contains(task); });
+  return shared;
+}
+
 std::int64_t given_priority(const TaskSpec& spec) { return spec.has_given_priority() ? spec.priority : 0; }
 
 // Without what depends on the trunk's machines, so that a later attempt asks for the very same.
@@ -88,15 +131,30 @@ std::int64_t Groups::progress() const {
          domain_.total(&WorkerState::parked);
 }
 
-std::vector<Task*> Groups::unoffered_tasks() const {
-  boost::unordered_flat_set<const Task*> offered;
-  for (const auto& [serial, group] : out_) offered.insert(group.tasks.begin(), group.tasks.end());
-  std::vector<Task*> tasks;
-  domain_.cells.each([&](const Cell& cell) {
-    Task* const task = cell.task_epoch.load() != 0 ? cell.producer : nullptr;
-    if (task != nullptr && (task->spec.flags & TaskSpec::group) != 0 && !offered.contains(task))
-      tasks.push_back(task);
-  });
+void Groups::take_in() {
+  for (Waiter* entry = domain_.newly_withheld.exchange(nullptr); entry != nullptr;) {
+    unoffered_.insert(entry->task);
+    if (is_stage(entry->task) &&
+        (patient_until_ == Instant::max() || (entry->task->spec.flags & TaskSpec::leads) != 0))
+      be_patient();
+    flow_.deallocate(std::exchange(entry, entry->next), sizeof(Waiter));
+  }
+}
+
+void Groups::be_patient() { patient_until_ = domain_.clock.now() + patience_of_stages; }
+
+void Groups::end_patience(bool job_is_busy) {
+  std::vector<Task*> stages = unoffered_tasks();
+  if (domain_.clock.now() < patient_until_) return;
+  std::erase_if(stages, std::not_fn(is_stage));
+  if (!job_is_busy && !stages.empty()) return be_patient();
+  patient_until_ = Instant::max();
+  if (!has_given_up_) run_here(stages);
+}
+
+std::vector<Task*> Groups::unoffered_tasks() {
+  take_in();
+  std::vector<Task*> tasks(unoffered_.begin(), unoffered_.end());
   std::ranges::sort(tasks, {},
                     [](const Task* task) { return std::pair(given_priority(task->spec), task->spec.name); });
   return tasks;
@@ -147,13 +205,7 @@ bool Groups::keep_ready(std::vector<Task*>& tasks) {
 
 GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files) {
   const Ties ties(group.tasks);
-  // Nothing runs, and a handle can be had only from one who has it.
-  std::vector<std::uint32_t> handles(group.tasks.size(), 1);
-  ties.each([&](std::uint32_t /*reader*/, std::uint32_t maker) { ++handles[maker]; });
-  for (const Task* const task : group.tasks) {
-    const std::uint32_t all = task->result->references.load() & ~linked_bit;
-    group.is_read.push_back(task->result->away || all != handles[group.is_read.size()]);
-  }
+  group.is_read = read_outside(group.tasks);
 
   const std::uint64_t serial = ++last_serial_;
   const auto [values, is_new] =
@@ -192,6 +244,7 @@ void Groups::on_quiet() {
   if (out_.size() > most_groups_out / 2) return;
   const std::vector<Task*> withheld = unoffered_tasks();
   std::vector<Task*> ready = withheld;
+  const std::vector<Task*> shared = take_shared_stages(ready);
   if (!keep_ready(ready)) {
     planned_at_ = -1;
     return;
@@ -199,9 +252,15 @@ void Groups::on_quiet() {
   gathering_ = {};
   std::vector<std::vector<Task*>> sets = tied_sets(ready);
   // What they wait for may come only once they have run.
-  if (sets.empty() && out_.empty()) return run_here(withheld);
+  if (sets.empty() && out_.empty()) return run_here(shared.empty() ? withheld : shared);
   // A group that is alone is as good as the job. After a restore it may be the last of many, and under way.
-  if (sets.size() == 1 && last_serial_ == 0 && domain_.attempt.number == 1) return run_here(ready);
+  const bool is_alone = sets.size() == 1 && last_serial_ == 0 && domain_.attempt.number == 1;
+  is_alone ? run_here(ready) : offer(std::move(sets));
+  // This ends the quiet.
+  if (!has_given_up_) run_here(shared);
+}
+
+void Groups::offer(std::vector<std::vector<Task*>> sets) {
   sets.resize(std::min(sets.size(), most_groups_out - out_.size()));
   std::vector<GroupRequest> requests;
   std::map<std::vector<Cell*>, std::string> value_files;
@@ -210,6 +269,7 @@ void Groups::on_quiet() {
       Group group{std::move(tasks)};
       requests.push_back(write(group, value_files));
       tasks_out_ += group.tasks.size();
+      for (Task* const task : group.tasks) unoffered_.erase(task);
       out_.emplace(last_serial_, std::move(group));
     }
   } catch (const DamagedFile&) {
@@ -230,6 +290,7 @@ void Groups::make_way() {
 void Groups::run_here(std::span<Task* const> tasks) {
   const Epoch epoch = follow_epoch();
   for (Task* const task : tasks) {
+    unoffered_.erase(task);
     let_go_of(flow_, *task, epoch);
     domain_.withheld_tasks.fetch_sub(1);
     task->spec.flags &= ~TaskSpec::group;
@@ -248,6 +309,7 @@ Epoch Groups::follow_epoch() {
 }
 
 bool Groups::tend() {
+  take_in();
   follow_epoch();
   try {
     for (; !results_.empty() && !has_given_up_; results_.pop_front()) open(results_.front());

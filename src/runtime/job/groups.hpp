@@ -6,6 +6,7 @@
 // it does not matter how often it was run, or which run answered.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "runtime/job/bundle.hpp"
@@ -26,6 +27,9 @@ class Groups {
   // be keeping.
   void on_quiet();
   void make_way();
+  // Stages wait only so long for a busy job to be quiet.
+  [[nodiscard]] Instant patient_until() const { return patient_until_; }
+  void end_patience(bool job_is_busy);
 
   void returned(GroupResult result) { results_.push_back(std::move(result)); }
   // Returns whether tasks have been withheld, or have ended, since the last call.
@@ -40,9 +44,12 @@ class Groups {
   };
 
   [[nodiscard]] std::int64_t progress() const;
-  [[nodiscard]] std::vector<Task*> unoffered_tasks() const;
+  void take_in();
+  void be_patient();
+  [[nodiscard]] std::vector<Task*> unoffered_tasks();
   // Keeps those that could go now. Returns false if some must first run here, or values are on their way.
   bool keep_ready(std::vector<Task*>& tasks);
+  void offer(std::vector<std::vector<Task*>> sets);
   GroupRequest write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files);
   void run_here(std::span<Task* const> tasks);
   void open(const GroupResult& result);
@@ -53,6 +60,8 @@ class Groups {
   Domain& domain_;
   Host& host_;
   Gathering gathering_;
+  boost::unordered_flat_set<Task*> unoffered_;
+  Instant patient_until_ = Instant::max();
   std::map<std::uint64_t, Group> out_;  // by serial
   std::uint64_t last_serial_ = 0;
   std::size_t tasks_out_ = 0;

@@ -87,6 +87,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
               messenger_.flush_without_patience();
             }});
   waves_.on(Inquiry::work, {.answer = [this] { return work(); }});
+  waves_.on(Inquiry::busy, {.answer = [this] { return Answer{{is_idle() ? 0U : 1U}}; }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
   // First only the domains that hold one of the program's own promises answer, and then all.
   const auto only_promises = std::make_shared<bool>();
@@ -193,6 +194,12 @@ void Supervisor::tend(Instant now) {
   stall_breaker_.tend(now);
   if (!started_) return;
   if (groups_.tend() && next_wave_ != Instant::max()) next_wave_ = std::min(next_wave_, now + eager_gap);
+  if (now >= groups_.patient_until() && !std::exchange(asks_if_busy_, true)) {
+    waves_.ask(Inquiry::busy, {}, [this](const Answer& busy) {
+      asks_if_busy_ = false;
+      groups_.end_patience(busy.sums[0] != 0);
+    });
+  }
   const bool was_writing = writer_.has_pieces_left();
   writer_.tend();
   if (was_writing && !writer_.has_pieces_left()) {

@@ -55,7 +55,8 @@ class Supervisor {
   ErrorRounds& error_rounds() { return error_rounds_; }
   Groups& groups() { return groups_; }
   [[nodiscard]] Instant next_deadline() const {
-    return std::min({next_wave_, next_look_, stall_breaker_.next_deadline()});
+    return std::min({next_wave_, next_look_, stall_breaker_.next_deadline(),
+                     asks_if_busy_ ? Instant::max() : groups_.patient_until()});
   }
   [[nodiscard]] bool finishing() const { return result_ != nullptr || is_writing(); }
 
@@ -92,6 +93,7 @@ class Supervisor {
   Parcel* result_ = nullptr;
   std::uint64_t restored_tasks_ = 0;
   bool started_ = false;
+  bool asks_if_busy_ = false;
   bool awaits_frees_ = false;  // the last pieces were dropped after the present waves began
   Instant started_at_;
   Instant result_at_;

@@ -16,6 +16,7 @@ enum class Inquiry : std::uint8_t {
   totals,
   deadlock,
   give_up,
+  busy,
   // Errors that no task read: job/unread_errors.hpp.
   catches,
   errors,

@@ -261,6 +261,7 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
   for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   tell({{"type", "done"},
+        {"parts", domain_.progress.parts()},
         {"text_file", "text"},
         {"text_blob", files_.blob_of(files.size())},
         {"files", files},

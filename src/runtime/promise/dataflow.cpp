@@ -6,6 +6,7 @@
 #include "runtime/promise/exchange.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/shipping.hpp"
+#include "runtime/promise/withholding.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -114,7 +115,7 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 
 void Dataflow::admit(Task& task, Epoch epoch) {
   // A task that may have begun must not be withheld by a later attempt.
-  if ((task.spec.flags & TaskSpec::group) != 0 && !is_withheld(domain(), task.spec)) [[unlikely]] {
+  if ((task.spec.flags & TaskSpec::group) != 0 && !is_worth_withholding(domain(), task)) [[unlikely]] {
     task.spec.flags &= ~TaskSpec::group;
   }
   thread_.unfinished.add(1);
@@ -123,8 +124,7 @@ void Dataflow::admit(Task& task, Epoch epoch) {
   // Release publishes the task to a checkpoint's scan.
   task.result->task_epoch.store(epoch, std::memory_order_release);
   if (is_withheld(domain(), task.spec)) [[unlikely]] {
-    domain().withheld_tasks.fetch_add(1);
-    return;
+    return withhold(*this, task);
   }
   task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
 }

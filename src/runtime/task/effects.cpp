@@ -18,6 +18,11 @@ void apply_hints(TaskSpec& spec, const hints& wishes) {
   if (wishes.pinned) spec.flags |= TaskSpec::pinned;
   if (wishes.any_worker) spec.flags |= TaskSpec::roams;
   if (wishes.group) spec.flags |= TaskSpec::group;
+  // A program that gives teams has placed its work itself.
+  if (wishes.may_group == stage::none || wishes.group || wishes.pinned || !spec.team.is_whole()) return;
+  spec.flags |= TaskSpec::group;
+  if (wishes.may_group != stage::last) spec.flags |= TaskSpec::leads;
+  if (wishes.may_group != stage::first) spec.flags |= TaskSpec::follows;
 }
 
 }  // namespace

@@ -63,6 +63,7 @@ hints hints_of(StepId id, std::uint64_t turn) {
     drawn.priority = std::int64_t{dice.between(0, 6)} - 3;
   if (dice.one_in(12)) drawn.team = part(row % 3, 3);
   drawn.group = dice.one_in(2 + plan.steps.back().salt % 16);
+  if (plan.steps.back().salt % 5 == 0) drawn.may_group = static_cast<stage>(row % 4);
   return drawn;
 }
 

@@ -250,7 +250,7 @@ TEST(Readers, AnUnlabelledStatisticOrARowOfColumnNumbersIsAQuestion) {
   EXPECT_EQ(refusal(flat), "accepted");
   EXPECT_THAT(refusal(turned + "55,50,-20\n"), HasSubstr("(their maximum); give --take-lines in:37"));
   EXPECT_THAT(refusal(turned + "0,-5,-22\n55,50,-20\n"), HasSubstr("--skip-lines in:37-38"));
-  EXPECT_THAT(refusal(ten_points("{1}") + "450,200,-9.5\n"), HasSubstr("(their median)"));
+  EXPECT_THAT(refusal(ten_points("{1}") + "450,150,-9.5\n"), HasSubstr("(their median)"));
   EXPECT_THAT(refusal("1,2,3\n" + turned), HasSubstr("the names of the columns; give --take-lines in:1"));
   EXPECT_EQ(refusal("x,y,z\n1,2,3\n" + ten_points("{1}")), "accepted");
 }

@@ -30,3 +30,8 @@ add_executable(faint_column faint_column.cpp)
 target_link_libraries(faint_column PRIVATE troth::hmatrix)
 set_target_properties(faint_column PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 add_test(NAME hmatrix_scaling COMMAND ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/scaling_test.py $<TARGET_FILE:faint_column>)
+
+add_executable(hmatrix_loop loop_program.cpp)
+target_link_libraries(hmatrix_loop PRIVATE troth::hmatrix)
+set_target_properties(hmatrix_loop PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+troth_cluster_test(hmatrix_loop -m unittest test_loop)
