@@ -14,6 +14,7 @@ enum class Inquiry : std::uint8_t {
   work,
   cancel,
   totals,
+  tables,
   deadlock,
   give_up,
   busy,
