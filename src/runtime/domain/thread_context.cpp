@@ -78,7 +78,7 @@ Parcel* ThreadContext::new_bare_parcel(const detail::ParcelShape& shape) {
   parcel->total_bytes = total_bytes_of(shape);
   parcel->body = reinterpret_cast<std::byte*>(parcel->buffers().data() + shape.buffers);
   if (Rest::bytes_for(shape.buffers, shape.body_bytes) != 0)
-    parcel->body = reinterpret_cast<std::byte*>(new (parcel->body) Rest + 1);
+    parcel->body = reinterpret_cast<std::byte*>(std::next(new (parcel->body) Rest));
   return parcel;
 }
 
