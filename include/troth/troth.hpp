@@ -7,6 +7,7 @@
 #include "troth/hints.hpp"
 #include "troth/job.hpp"
 #include "troth/loops.hpp"
+#include "troth/mail.hpp"
 #include "troth/prefetch.hpp"
 #include "troth/processor.hpp"
 #include "troth/promise.hpp"

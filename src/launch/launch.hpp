@@ -141,6 +141,7 @@ struct Launch {
   std::vector<Part> restore;         // the first part and this machine's; empty starts from the root task
   bool is_trunk = false;             // it may offer groups; see groups.hpp
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
+  std::string messages_dir{};        // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, crowded, inputs, input_checksums,

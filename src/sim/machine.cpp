@@ -175,8 +175,10 @@ void Machine::pump() {
       agent.checkpoint_settled(epoch, committed);
     if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent.salvage(*base);
     for (const launch::GroupResult& result : std::exchange(group_results_, {})) agent.group_returned(result);
+    for (const auto& [serial, is_ready] : std::exchange(mail_answers_, {}))
+      agent.mail_answered(serial, is_ready);
   };
-  while ((!verdicts_.empty() || salvage_base_ || !group_results_.empty()) &&
+  while ((!verdicts_.empty() || salvage_base_ || !group_results_.empty() || !mail_answers_.empty()) &&
          !pools_[0]->try_with_agent(obey_keeper))
     around_.timeline.sleep(20us);
   auto [deadline, watches_network] = pools_[0]->make_progress(*poller_);
@@ -198,6 +200,11 @@ void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {
 
 void Machine::group_returned(const launch::GroupResult& result) {
   group_results_.push_back(result);
+  wake_agent();
+}
+
+void Machine::mail_answered(std::uint32_t serial, bool is_ready) {
+  mail_answers_.emplace_back(serial, is_ready);
   wake_agent();
 }
 

@@ -4,6 +4,7 @@
 #include "runtime/node/worker_pool.hpp"
 #include "sim/keeper.hpp"
 #include "sim/network.hpp"
+#include "sim/post_office.hpp"
 
 namespace troth::sim {
 
@@ -14,6 +15,7 @@ struct Surroundings {
   Timeline& timeline;
   Network& network;
   Keeper& keeper;
+  PostOffice& post_office;
 };
 
 class Machine final : private runtime::Signals, private runtime::Host, private runtime::Processor {
@@ -33,6 +35,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void salvage(runtime::Epoch base);
   void group_returned(const launch::GroupResult& result);
+  void mail_answered(std::uint32_t serial, bool is_ready);
   void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }
   void hang_mount() { process_.has_hung_mount = true; }
   [[nodiscard]] bool has_stuck_thread() const { return process_.has_stuck_thread; }
@@ -74,6 +77,9 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
     around_.keeper.offer_groups(requests);
   }
   void groups_failed(std::string_view /*why*/) override { around_.keeper.groups_failed(); }
+  void post(const std::vector<launch::MailRequest>& requests) override {
+    for (const launch::MailRequest& request : requests) around_.post_office.post(domain_, request);
+  }
   void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
   void stuck(std::string_view /*evidence*/) override { around_.keeper.stuck(process_.has_hung_mount); }
   void diverged(std::string_view evidence) override { around_.keeper.diverged(evidence); }
@@ -119,6 +125,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
   std::optional<runtime::Epoch> salvage_base_;
   std::vector<launch::GroupResult> group_results_;
+  std::vector<std::pair<std::uint32_t, bool>> mail_answers_;
   Instant probed_to_;  // for lateness
   Instant probes_until_;
   bool squeezed_ = false;

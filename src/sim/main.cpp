@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "sim/options.hpp"
+#include "sim/programs/dialogue.hpp"
 #include "sim/programs/hot.hpp"
 #include "sim/programs/random_tasks.hpp"
 #include "sim/programs/systems.hpp"
@@ -32,6 +33,10 @@ Run add_groups(CLI::App& /*command*/) {
     settings.groups = true;
     return simulate(settings, systems_program(seed));
   };
+}
+
+Run add_mail(CLI::App& /*command*/) {
+  return [](std::uint64_t seed) { return simulate(hostile_settings(seed, true), dialogue_program(seed)); };
 }
 
 Run add_hot(CLI::App& command) {
@@ -97,6 +102,7 @@ int run(int argc, char** argv) {
   };
   add("random", "Random programs on random clusters, with faults", add_random);
   add("groups", "Random systems that are marked as groups, with faults", add_groups);
+  add("mail", "Jobs that answer messages with emitted files, with faults", add_mail);
   add("hot", "One value with thousands of readers", add_hot);
   CLI11_PARSE(app, argc, argv);
 

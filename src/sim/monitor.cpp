@@ -126,7 +126,9 @@ void Monitor::check(const Machine& machine) {
     check_waiters(cell);
     check_window(domain, cell);
     const bool waits = cell.producer != nullptr && std::ranges::count(running, cell.producer) == 0;
-    if (waits && !is_withheld(domain, cell.producer->spec) && has_all_inputs(*cell.producer)) ++runnable;
+    if (waits && !is_withheld(domain, cell.producer->spec) && cell.producer->letter == 0 &&
+        has_all_inputs(*cell.producer))
+      ++runnable;
   }
   expect(runnable <= domain.scheduler.ready_tasks() + domain.budget.held_tasks(),
          "G2: a task still waits although its promises are set");

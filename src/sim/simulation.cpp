@@ -33,6 +33,7 @@ struct Job {
   const Program& program;
   std::shared_ptr<Bundles> bundles = std::make_shared<Bundles>();
   std::vector<std::string> group_files{};  // only if it is a group
+  std::shared_ptr<Letters> letters = std::make_shared<Letters>();
   Probes probes{};
   Dispatcher dispatcher{settings, probes, *bundles, std::bind_front(run_group, std::ref(*this))};
   Dice dice{mix(settings.seed, 4)};
@@ -50,7 +51,8 @@ runtime::Attempt attempt_of(Job& job, std::uint32_t number) {
                            .checkpoints = job.settings.checkpoints,
                            .write_trace = job.settings.write_trace,
                            .disk = job.keeper.storage(),
-                           .bundles = job.bundles};
+                           .bundles = job.bundles,
+                           .envelopes = std::make_shared<Bundles>()};
   if (job.keeper.allows_groups()) attempt.kind = runtime::Attempt::Kind::trunk;
   if (job.group_files.empty()) {
     job.bundles->files.clear();
@@ -73,13 +75,17 @@ class AttemptRun {
                  [this](rma::Peer from, rma::Peer to, const rma::Notice& notice, rma::Bytes head) {
                    return tap(from, to, notice, head);
                  }),
+        post_office_(settings_, job.program, *job.letters, job.probes, timeline_, number,
+                     [this](runtime::DomainIndex to, std::uint32_t serial, bool is_ready) {
+                       machines_[to]->mail_answered(serial, is_ready);
+                     }),
         monitor_(domains(), job.probes) {
     const auto options = job.keeper.begin_attempt(job.members, [this](runtime::Epoch epoch, bool committed) {
       if (committed && --commits_left_ == 0) end_after(dice_.scaled(200));
       machines_[0]->checkpoint_settled(epoch, committed);
     });
     restoring_ = options[0].restores;
-    const Surroundings around{settings_, attempt_, timeline_, network_, job.keeper};
+    const Surroundings around{settings_, attempt_, timeline_, network_, job.keeper, post_office_};
     for (std::uint32_t index = 0; index < domains(); ++index) {
       machines_.push_back(
           std::make_unique<Machine>(around, index, job.members[index].number, dice_.any(), options[index]));
@@ -120,6 +126,7 @@ class AttemptRun {
       last_answer_ = std::max(last_answer_, answer.at);
       timeline_.at(answer.at, [this, answer] { machines_[0]->group_returned(answer.result); });
     }
+    if (answers && !answers->empty()) post_office_.rouse_client();
     return answers.has_value();
   }
 
@@ -306,6 +313,7 @@ class AttemptRun {
   const runtime::Attempt attempt_;
   Timeline timeline_;
   Network network_;
+  PostOffice post_office_;
   Monitor monitor_;
   std::vector<std::unique_ptr<Machine>> machines_;
   std::uint64_t steps_ = 0;
@@ -329,10 +337,11 @@ Duration run_attempts(Job& job) {
 
 std::optional<Duration> run_group(Job& trunk, const Settings& settings,
                                   const std::vector<std::string>& files) {
-  Job group{settings, trunk.program, trunk.bundles, files};
+  Job group{settings, trunk.program, trunk.bundles, files, trunk.letters};
   const Duration time = run_attempts(group);
   runtime::note_runtime_thread();  // it was last one of the group's workers
-  for (const Probe probe : {Probe::tasks_rerun, Probe::restores, Probe::saved_bytes})
+  for (const Probe probe : {Probe::tasks_rerun, Probe::restores, Probe::saved_bytes, Probe::files_emitted,
+                            Probe::files_emitted_again})
     trunk.probes[probe] += group.probes[probe];
   if (group.keeper.ending()->failed) return std::nullopt;
   trunk.probes[Probe::tasks_rerun] -= group.keeper.ending()->totals.tasks + 1;
@@ -355,6 +364,7 @@ void check_ending(Job& job, const Keeper::Ending& ending) {
   if (ending.text != program.result) {
     violation(fmt::format("G4: the result is {}, and should be {}", ending.text, program.result));
   }
+  expect(job.letters->emitted == program.emitted, "G9: the job is done, and one of its files is not kept");
   if (program.counts_tasks && totals.tasks != program.tasks + runtime_tasks) {
     violation(
         fmt::format("G4: the job counted {} tasks, and has {}", totals.tasks, program.tasks + runtime_tasks));

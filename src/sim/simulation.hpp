@@ -20,6 +20,8 @@ struct Sighting {
   std::optional<runtime::Address> about;
 };
 
+using Files = std::map<std::string, std::string>;  // bytes by name
+
 struct Program {
   detail::Entry entry = nullptr;
   std::vector<std::string> arguments;
@@ -32,6 +34,9 @@ struct Program {
   std::size_t ample_bytes = 0;
   // Returns how much longer the message is to take. It may be empty.
   std::function<Duration(const Sighting&)> watch;
+  // The files that it must emit, and all the messages that are sent once some of those are kept.
+  Files emitted{};
+  std::function<Files(const Files& emitted)> client{};
 };
 
 // Ends the process if a rule is broken. Killed attempts leak their private memory, so see sweep.hpp.

@@ -139,7 +139,7 @@ void Restorer::begin() {
   // Their part was shared out since no one domain had room for it, and their places may all have one heir.
   for (Task* const task : std::exchange(loader_.loaded().spread_tasks, {})) {
     context_.route(*task);
-    if (!is_withheld(domain_, task->spec) &&
+    if (!is_for_root_domain(domain_, task->spec) &&
         std::exchange(task->start_domain, domain_.index) != domain_.index)
       task->node = any_node;
     submit(*task);

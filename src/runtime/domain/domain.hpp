@@ -19,6 +19,8 @@
 #include "runtime/domain/error_ledger.hpp"
 #include "runtime/domain/links.hpp"
 #include "runtime/domain/logical_machines.hpp"
+#include "runtime/domain/names.hpp"
+#include "runtime/domain/outbox.hpp"
 #include "runtime/domain/outlet.hpp"
 #include "runtime/domain/peer_loads.hpp"
 #include "runtime/domain/resting.hpp"
@@ -49,6 +51,8 @@ struct Attempt {
   // The trunk of a job may send groups away, and a group may not. Both need a folder for their bundles.
   enum class Kind : std::uint8_t { whole, trunk, group } kind = Kind::whole;
   std::shared_ptr<Disk> bundles{};
+  std::shared_ptr<Disk> envelopes{};  // see launch/mail.hpp
+  std::string envelope_prefix{};
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
@@ -152,12 +156,18 @@ struct Domain {
   ErrorLedger errors;
   std::atomic<double> progress{-1};            // the most that a task has claimed
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
+  Outbox outbox{};
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
 };
 
 inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {
   return (spec.flags & TaskSpec::group) != 0 && domain.attempt.kind == Attempt::Kind::trunk;
+}
+
+// Such a task is domain 0's, whatever its hints.
+inline bool is_for_root_domain(const Domain& domain, const TaskSpec& spec) {
+  return is_withheld(domain, spec) || spec.kind == receive_kind;
 }
 
 }  // namespace troth::runtime

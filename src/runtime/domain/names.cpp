@@ -29,7 +29,10 @@ std::string_view file_of(Site site) {
 }  // namespace
 
 std::vector<detail::TaskKind>& task_kinds() {
-  static std::vector<detail::TaskKind> kinds{{nullptr, "(forward)"}, {nullptr, "(job)", false, true}};
+  static std::vector<detail::TaskKind> kinds{{nullptr, "(forward)"},
+                                             {nullptr, "(job)", false, true},
+                                             {nullptr, "troth::emit"},
+                                             {nullptr, "troth::receive"}};
   return kinds;
 }
 

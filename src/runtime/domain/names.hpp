@@ -12,6 +12,10 @@ namespace troth::runtime {
 // The runtime's own kinds come first.
 inline constexpr std::uint32_t forward_kind = 0;  // passes its one input on as its result
 inline constexpr std::uint32_t entry_kind = 1;    // starts the job
+inline constexpr std::uint32_t emit_kind = 2;     // see task/letters.hpp
+inline constexpr std::uint32_t receive_kind = 3;
+
+inline bool is_letter(std::uint32_t kind) { return kind == emit_kind || kind == receive_kind; }
 
 std::vector<detail::TaskKind>& task_kinds();
 

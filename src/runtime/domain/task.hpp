@@ -80,6 +80,7 @@ struct alignas(64) Task {
   std::uint16_t start_domain = 0;
   bool pins_on_wake = false;         // an input was evicted under it once, and must not be again
   std::atomic<bool> blocked{false};  // it is held in the middle of an allocation
+  std::uint32_t letter = 0;          // its serial, once it has been posted; see task/letters.hpp
 
   static std::size_t bytes_for(std::size_t inputs) {
     return sizeof(Task) + inputs * (sizeof(Waiter) + sizeof(void*));

@@ -10,6 +10,7 @@
 
 #include "base/clock.hpp"
 #include "launch/groups.hpp"
+#include "launch/mail.hpp"
 #include "runtime/domain/bytes.hpp"
 #include "runtime/domain/cell.hpp"
 #include "runtime/domain/service.hpp"
@@ -120,6 +121,11 @@ class Host {
   // must go on in a new attempt that has no groups.
   virtual void offer_groups(const std::vector<GroupRequest>& /*requests*/) {}
   virtual void groups_failed(std::string_view /*why*/) {}
+
+  // Each request is answered by Agent::mail_answered(). The second is this machine's fault, and ends the
+  // attempt.
+  virtual void post(const std::vector<launch::MailRequest>& /*requests*/) {}
+  virtual void cannot_emit(std::string_view /*why*/) {}
 
   // Any thread may call this, for a finished file of a part that is still being written.
   virtual void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) = 0;

@@ -19,6 +19,7 @@ constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::chrono::milliseconds writing_gap{5};
 constexpr std::chrono::microseconds groups_gap{50'000};
 constexpr std::size_t most_named = 6;
+constexpr std::chrono::seconds group_patience_for_messages{3};
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw, finished };
 
@@ -129,7 +130,7 @@ std::optional<Answer> Supervisor::when_idle() {
   const bool room_is_coming = domain.budget.held_tasks() != 0 && messenger_.lending();
   const bool idle = is_idle() && stage != Checkpoints::Stage::saving && exchange_.idle() &&
                     !balancer_.offers().any() && !room_is_coming && !domain.store.is_active() &&
-                    domain.failure_state.load() == 0;
+                    !mail_.is_under_way() && domain.failure_state.load() == 0;
   if (!idle) return std::nullopt;
   const std::uint64_t deferred = domain.uplink.deferred();
   return Answer{{messenger_.sent(), messenger_.received(),
@@ -191,6 +192,7 @@ Answer Supervisor::totals() {
 
 void Supervisor::tend(Instant now) {
   stall_breaker_.tend(now);
+  mail_.tend();
   if (!started_) return;
   if (groups_.tend() && next_wave_ != Instant::max()) next_wave_ = std::min(next_wave_, now + eager_gap);
   const bool was_writing = writer_.has_pieces_left();
@@ -246,6 +248,7 @@ void Supervisor::on_quiet(const Answer& answer) {
     return;
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
+  if (mail_.unsent_messages() != 0) return await_messages(answer);
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
     const auto fail = [this, stuck](const Answer& found) {
       domain_.fail(deadlock_message(found.lines, stuck));
@@ -265,6 +268,16 @@ void Supervisor::on_quiet(const Answer& answer) {
   }
   if (answer.sums[threw] == 0) return finish({});
   error_rounds_.find_unread([this](const UnreadErrors& unread) { finish(unread); });
+}
+
+void Supervisor::await_messages(const Answer& quiet) {
+  const bool nothing_else_is_left =
+      result_ != nullptr && result_->handle_count == 0 && quiet.sums[unfinished] == mail_.unsent_messages();
+  const bool goes_on = mail_.drop_unwanted(nothing_else_is_left);
+  next_wave_ = domain_.clock.now() + (goes_on ? Duration(eager_gap) : Duration(patient_gap));
+  // The sender may first want a file of another group, which needs this one's machine.
+  if (is_group() && !goes_on && ++waves_for_messages_ > group_patience_for_messages / patient_gap)
+    domain_.fail("a group kept its machine waiting for a message");
 }
 
 void Supervisor::start_writing() {

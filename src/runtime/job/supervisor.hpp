@@ -1,13 +1,14 @@
 // Starts the job and finds its end. Domain 0 decides; the others only answer.
 //
 // The job is *quiet* when two waves in a row find every domain idle and the same number of messages sent and
-// received: nothing runs, and nothing can start. A quiet job has either ended, stalled for memory or
-// deadlocked.
+// received: nothing runs, and nothing can start. A quiet job has ended, stalled for memory or deadlocked,
+// unless it waits for groups or messages.
 #pragma once
 
 #include "runtime/job/group_run.hpp"
 #include "runtime/job/groups.hpp"
 #include "runtime/job/host.hpp"
+#include "runtime/job/mail.hpp"
 #include "runtime/job/result_writer.hpp"
 #include "runtime/job/stall_breaker.hpp"
 #include "runtime/job/unread_errors.hpp"
@@ -54,6 +55,7 @@ class Supervisor {
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
   Groups& groups() { return groups_; }
+  Mail& mail() { return mail_; }
   [[nodiscard]] Instant next_deadline() const {
     return std::min({next_wave_, next_look_, stall_breaker_.next_deadline()});
   }
@@ -69,6 +71,7 @@ class Supervisor {
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
+  void await_messages(const Answer& quiet);
   void start_writing();
   void drop_result();
   void finish(const UnreadErrors& unread);
@@ -87,6 +90,8 @@ class Supervisor {
   ErrorRounds error_rounds_;
   Groups groups_{context_, host_};
   GroupEnding ending_{context_, host_};
+  Mail mail_{context_, host_};
+  std::uint32_t waves_for_messages_ = 0;
   Duration path_{};
   Cell* root_ = nullptr;
   Parcel* result_ = nullptr;

@@ -52,6 +52,9 @@ class Agent {
   // The attempt is over, and the next will start from checkpoint `base` of this one. Call it at most once.
   void salvage(Epoch base) { checkpointer_.salvage(base); }
   void group_returned(GroupResult result) { supervisor_.groups().returned(std::move(result)); }
+  void mail_answered(std::uint32_t serial, bool is_ready) {
+    is_ready ? supervisor_.mail().ready(serial) : supervisor_.mail().unsent(serial);
+  }
 
  private:
   void on_message(Message& message);

@@ -65,6 +65,7 @@ launch::Launch read_launch() {
     for (const int fd : {launch.control_fd, launch.listener_fd}) fcntl(fd, F_SETFD, FD_CLOEXEC);
     return launch;
   }
+  const char* const messages = std::getenv("TROTH_MESSAGES");
   const std::uint32_t cores = usable_cores();
   constexpr std::uint32_t most_threads = 4096;
   launch::Domain shape{.nodes = setting("TROTH_NODES", most_threads).value_or(1)};
@@ -72,7 +73,8 @@ launch::Launch read_launch() {
   return {.domains = {shape},
           .memory_bytes = default_budget(usable_memory_bytes()),
           .crowded = shape.nodes * shape.workers > cores,
-          .result_dir = make_out_folder(out)};
+          .result_dir = make_out_folder(out),
+          .messages_dir = messages != nullptr ? messages : ""};
 }
 
 // Not /tmp, which is often in memory.
@@ -85,6 +87,12 @@ std::shared_ptr<Disk> disk_of(const launch::Launch& launch) {
       launch::spare_disk_bytes);
 }
 // NOLINTEND(concurrency-mt-unsafe)
+
+// Direct runs may share a folder, even from several hosts.
+std::string draft_prefix() {
+  return fmt::format(".troth-letter-{}-{:x}-", getpid(),
+                     std::chrono::system_clock::now().time_since_epoch().count());
+}
 
 Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> arguments, detail::Entry entry) {
   std::vector<Topology::Shape> shapes;
@@ -100,6 +108,8 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.misuse_of_input = misuse_of_standard_input;
   attempt.host_cores = usable_cores();
   attempt.bundles = std::make_shared<LocalDisk>(launch.result_dir, launch::spare_disk_bytes);
+  attempt.envelopes = std::make_shared<LocalDisk>(launch.result_dir);
+  attempt.envelope_prefix = launch.control_fd >= 0 ? launch::envelope_prefix : draft_prefix();
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
   if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;

@@ -34,7 +34,7 @@ bool was_killed(pid_t child) {
 
 constexpr std::chrono::milliseconds progress_interval{500};
 
-std::string name_problem(const report& result) {
+std::string name_problem(const report& result, DirectMail& mail) {
   std::set<std::string_view> names;
   for (const file& output : result.files) {
     const std::string& name = output.name;
@@ -45,6 +45,8 @@ std::string name_problem(const report& result) {
     if (name.size() > NAME_MAX)
       return fmt::format("the name of the result's file '{}' is over the limit of {} bytes", name, NAME_MAX);
     if (!names.insert(name).second) return fmt::format("the result has two files named '{}'", name);
+    if (mail.has_emitted(name))
+      return fmt::format("the result's file '{}' has the name of an emitted file", name);
   }
   return "";
 }
@@ -72,7 +74,11 @@ ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCe
       domain_(domain),
       libraries_(libraries),
       inspector_(domain),
-      files_(launch.result_dir, !has_keeper()) {}
+      files_(launch.result_dir, !has_keeper()),
+      direct_mail_(domain, launch.result_dir, launch.messages_dir,
+                   [this](std::uint32_t serial, bool is_ready) {
+                     threads_->with_agent([&](Agent& agent) { agent.mail_answered(serial, is_ready); });
+                   }) {}
 
 ProcessHost::~ProcessHost() {
   background_.wait();
@@ -83,7 +89,10 @@ ProcessHost::~ProcessHost() {
 
 // Tasks may still be running, so nothing is unwound.
 void ProcessHost::leave(std::string_view complaint) {
-  if (!has_keeper()) files_.abandon();
+  if (!has_keeper()) {
+    files_.abandon();
+    direct_mail_.abandon();
+  }
   (void)std::fflush(stdout);
   if (!complaint.empty()) complain(complaint);
   std::_Exit(1);
@@ -158,11 +167,25 @@ void ProcessHost::obey(const nlohmann::json& order) {
     threads_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
   } else if (type == "group_returned") {
     threads_->with_agent([&](Agent& agent) { agent.group_returned(order); });
+  } else if (type == "mail_ready" || type == "mail_unsent") {
+    threads_->with_agent([&](Agent& agent) {
+      for (const std::uint32_t serial : order.at("serials"))
+        agent.mail_answered(serial, type == "mail_ready");
+    });
   } else if (type == "ask") {
     nlohmann::json answer = inspector_.answer(order.at("what"));
     answer.update({{"type", "answer"}, {"id", order.at("id")}});
     tell(answer);
   }
+}
+
+void ProcessHost::post(const std::vector<launch::MailRequest>& requests) {
+  has_keeper() ? tell({{"type", "mail"}, {"requests", requests}}) : direct_mail_.post(requests);
+}
+
+void ProcessHost::cannot_emit(std::string_view why) {
+  if (!has_keeper()) leave(fmt::format("cannot write an emitted file: {}", why));
+  tell({{"type", "unwritten"}, {"error", fmt::format("an emitted file: {}", why)}});
 }
 
 void ProcessHost::tell_progress() {
@@ -213,7 +236,7 @@ void ProcessHost::expect_result(std::uint64_t bytes) {
 }
 
 void ProcessHost::begin_result(const report& result) {
-  const std::string problem = name_problem(result);
+  const std::string problem = name_problem(result, direct_mail_);
   refused_result_ = !problem.empty();
   if (refused_result_) return failed(problem);
   write_result([&] {
@@ -231,6 +254,7 @@ void ProcessHost::append_to_result(const report& /*result*/, std::size_t file, B
 void ProcessHost::finished(const report& result, const Totals& totals) {
   write_result([&] {
     if (has_keeper()) return tell_done(result, totals);
+    direct_mail_.close();
     const std::vector<std::string> spared = files_.publish(*domain_.attempt.direct_inputs);
     const UnreadErrors& unread = totals.unread_errors;
     for (const std::string& error : unread.first) complain("no task read this error: " + error);

@@ -9,6 +9,7 @@
 #include "runtime/guest/library_census.hpp"
 #include "runtime/inspect/inspector.hpp"
 #include "runtime/node/background_work.hpp"
+#include "runtime/node/direct_mail.hpp"
 #include "runtime/node/helper_threads.hpp"
 #include "runtime/node/lateness_probe.hpp"
 #include "runtime/node/result_files.hpp"
@@ -40,6 +41,8 @@ class ProcessHost final : public Host {
     tell({{"type", "groups"}, {"requests", requests}});
   }
   void groups_failed(std::string_view why) override { tell({{"type", "groups_failed"}, {"error", why}}); }
+  void post(const std::vector<launch::MailRequest>& requests) override;
+  void cannot_emit(std::string_view why) override;
   void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) override {
     tell({{"type", "checkpoint_file"}, {"epoch", epoch}, {"file", name}, {"bytes", bytes}});
   }
@@ -83,6 +86,7 @@ class ProcessHost final : public Host {
   Threads* threads_ = nullptr;
   Inspector inspector_;  // the listener's
   ResultFiles files_;    // the background's
+  DirectMail direct_mail_;
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;

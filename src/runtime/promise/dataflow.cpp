@@ -72,7 +72,7 @@ void Dataflow::route(Task& task) const {
   Location start{domain().index, any_node};
   if (domain().alone() && domain().scheduler.is_one_node()) {
     start.node = 0;
-  } else if (is_withheld(domain(), task.spec)) {
+  } else if (is_for_root_domain(domain(), task.spec)) {
     start.domain = 0;
   } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
     // Its children would inherit these.

@@ -177,6 +177,11 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   }
   route(child);
   placer_.place(*task_, child, wishes);
+  if (is_letter(kind)) [[unlikely]] {
+    // Someone outside waits for it. As a rank, this does not count as a priority that the program gave.
+    child.spec.priority = INT64_MIN + 1;
+    child.spec.rank_bits = 1;
+  }
   if (child.start_domain != domain().index) [[unlikely]] {
     if (domain().budget.is_backlogged()) reservation_.await_transport();
     if (arguments.total_bytes >= Budget::notable_bytes) {

@@ -55,7 +55,8 @@ Duration StealPolicy::work_in(RunQueue& queue) const {
 }
 
 StealPolicy::Verdict StealPolicy::judge(Task& task) const {
-  if (task.tied_to_node() || task.spec.kind == forward_kind || task.reserved_bytes != 0)
+  if (task.tied_to_node() || task.spec.kind == forward_kind || task.spec.kind == receive_kind ||
+      task.reserved_bytes != 0)
     return Verdict::stays;
   const Duration waited = microseconds(domain_.microseconds.load(relaxed) - task.ready_at);
   if (is_placed(task)) return pays_to_lend(task, waited) ? Verdict::is_lent : Verdict::stays;

@@ -5,6 +5,7 @@
 #include "runtime/domain/names.hpp"
 #include "runtime/task/cut.hpp"
 #include "runtime/task/frames.hpp"
+#include "runtime/task/letters.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -231,6 +232,9 @@ void Worker::prefetch_further(Task& task) {
 }
 
 void Worker::start(Task& task) {
+  if (is_letter(task.spec.kind) && post_letter(*this, task)) [[unlikely]] {
+    return;
+  }
   const bool is_coroutine = kinds_[task.spec.kind].coroutine;
   claim(task, is_coroutine);
   meter_.depend_on(task.arguments->path_nanoseconds);
@@ -272,6 +276,8 @@ void Worker::invoke(Task& task) {
     if (task.spec.kind == entry_kind) {
       future<report> result = domain().attempt.entry(domain().attempt.arguments);
       detail::finish_with(result);
+    } else if (is_letter(task.spec.kind)) [[unlikely]] {
+      end_letter(task.spec.kind, {task.arguments, task.inputs().data()});
     } else {
       kinds_[task.spec.kind].invoke({task.arguments, task.inputs().data()});
     }
