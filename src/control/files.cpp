@@ -86,9 +86,10 @@ void Draft::close() {
     throw_errno("cannot write to " + path_.parent_path().string());
 }
 
-void read_chunks(const fs::path& path, const Sink& sink) {
+void read_chunks(const fs::path& path, const Sink& sink) { read_open_file({path, O_RDONLY}, path, sink); }
+
+void read_open_file(const Descriptor& file, const fs::path& path, const Sink& sink) {
   constexpr std::size_t chunk_bytes = std::size_t{128} << 10;  // stays in the second-level cache
-  const Descriptor file(path, O_RDONLY);
   const auto chunk = std::make_unique_for_overwrite<std::array<char, chunk_bytes>>();
   for (;;) {
     const ssize_t count = ::read(file.get(), chunk->data(), chunk_bytes);

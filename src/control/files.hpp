@@ -85,6 +85,7 @@ class Draft {
 };
 
 void read_chunks(const fs::path& path, const Sink& sink);
+void read_open_file(const Descriptor& file, const fs::path& path, const Sink& sink);
 // The same, but gives the disk back the room of what it has read, where the file system can.
 void consume_chunks(const fs::path& path, const Sink& sink);
 [[nodiscard]] Blob identify(const fs::path& path);

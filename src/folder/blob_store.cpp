@@ -373,11 +373,21 @@ void BlobStore::serve(Connection& client, const Json& request) {
   Search here;
   const std::optional<fs::path>& path = here.path;
   std::shared_ptr<Arrival> arrival;
+  Descriptor file;
+  // A file leaves the cache as it is kept, which may be just after it was found there.
+  const auto opens = [&] {
+    while ((here = search(blob)).path) {
+      file = Descriptor(::open(path->c_str(), O_RDONLY | O_CLOEXEC));
+      if (file.get() >= 0) return true;
+      if (errno != ENOENT) throw_errno("cannot open " + path->string());
+    }
+    return false;
+  };
   note_wanted(blob);
   client.send(client.keep_alive([&]() -> Json {
     // The asker may have heard of an attempt before this machine did.
     const Instant patience = now() + 2s;
-    while (!(here = search(blob)).path && request.value("expected", false)) {
+    while (!opens() && request.value("expected", false)) {
       std::unique_lock lock(mutex_);
       if (arrivals_.contains(blob.hash)) arrival = arrivals_[blob.hash];
       if (arrival) break;
@@ -391,7 +401,7 @@ void BlobStore::serve(Connection& client, const Json& request) {
   if (arrival) return pass_on(client, blob, *arrival);
   if (!path) return;
   Checksum checksum;
-  read_chunks(*path, [&](std::string_view bytes) {
+  read_open_file(file, *path, [&](std::string_view bytes) {
     checksum.add(bytes);
     client.send_bytes(bytes);
   });

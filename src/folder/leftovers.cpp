@@ -34,24 +34,6 @@ Json read_checked(const fs::path& file) {
   return text == with_checksum(line) ? Json::parse(line) : Json();
 }
 
-// Null for a program or an input.
-Json header_of_kept(const fs::path& file) {
-  constexpr std::string_view start = R"({"files":[)";
-  static_assert(start.size() == launch::annex_start.size());
-  std::string head(start.size(), '\0');
-  std::string rest;
-  std::ifstream stream(file, std::ios::binary);
-  if (stream.read(head.data(), std::ssize(head)) && (head == start || head == launch::annex_start))
-    std::getline(stream, rest);
-  if (!stream.is_open() || stream.bad()) throw_errno("cannot read " + file.string());
-  Json header = Json::parse(head + rest, nullptr, false);
-  if (!header.is_object() || !header.contains(head == start ? "text_bytes" : "life") ||
-      header.value("job", Json()) != Json(file.stem().string()))
-    return nullptr;
-  if (!header["life"].is_string()) header["life"] = "";
-  return header;
-}
-
 using Owners = std::map<std::string, std::string>;  // lives, by hash
 
 fs::path owners_file(const fs::path& dir, const std::string& job) {
@@ -124,6 +106,23 @@ bool is_kept(const fs::path& dir, const std::string& name) {
 }
 
 }  // namespace
+
+Json header_of_kept(const fs::path& file) {
+  constexpr std::string_view start = R"({"files":[)";
+  static_assert(start.size() == launch::annex_start.size());
+  std::string head(start.size(), '\0');
+  std::string rest;
+  std::ifstream stream(file, std::ios::binary);
+  if (stream.read(head.data(), std::ssize(head)) && (head == start || head == launch::annex_start))
+    std::getline(stream, rest);
+  if (!stream.is_open() || stream.bad()) throw_errno("cannot read " + file.string());
+  Json header = Json::parse(head + rest, nullptr, false);
+  if (!header.is_object() || !header.contains(head == start ? "text_bytes" : "life") ||
+      header.value("job", Json()) != Json(file.stem().string()))
+    return nullptr;
+  if (!header["life"].is_string()) header["life"] = "";
+  return header;
+}
 
 std::optional<std::string> life_of_result(const fs::path& file) {
   const Json header = header_of_kept(file);

@@ -11,6 +11,8 @@ namespace troth::keeper {
 // Has the Deletions that the keeper has heard of, so that they are known while the cluster is stopped.
 inline constexpr const char* deletions_file = "deleted";
 
+// The first line of a result or an annex, and null for a program or an input. Throws as the next does.
+[[nodiscard]] Json header_of_kept(const fs::path& file);
 // The life that a kept result names, which is "" if an earlier version wrote it. None for any other
 // file. Throws std::system_error if the file cannot be read.
 [[nodiscard]] std::optional<std::string> life_of_result(const fs::path& file);

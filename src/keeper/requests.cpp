@@ -236,7 +236,7 @@ Json Requests::compute(const Json& request) {
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
   if (!std::set<std::string>{"submit", "wait", "cancel", "hold", "resume", "lives", "delete", "retire",
-                             "status", "inquire"}
+                             "status", "inquire", "post", "letters"}
            .contains(type)) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }

@@ -144,12 +144,13 @@ struct Launch {
   std::vector<Part> restore;         // the first part and this machine's; empty starts from the root task
   bool is_trunk = false;             // it may offer groups; see groups.hpp
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
+  bool carries_mail = false;         // the keeper knows mail.hpp
   std::string messages_dir{};        // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, crowded, inputs, input_checksums,
                                                 result_dir, segment_line, log_dir, trace_bytes,
-                                                checkpoint_dir, restore, is_trunk, bundles)
+                                                checkpoint_dir, restore, carries_mail, is_trunk, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

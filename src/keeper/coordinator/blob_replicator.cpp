@@ -86,6 +86,12 @@ void BlobReplicator::hint(const std::string& machine) {
   retry_at_ = {};
 }
 
+bool BlobReplicator::absorb(const BlobReplicator& other) {
+  if (busy() || !secure() || !other.secure() || conditions_ != other.conditions_) return false;
+  charge_.blobs.insert(charge_.blobs.end(), other.charge_.blobs.begin(), other.charge_.blobs.end());
+  return true;
+}
+
 void BlobReplicator::note_recorded(Action then) {
   charge_.recorded = true;
   unmark();
@@ -226,6 +232,7 @@ void BlobReplicator::advance() {
   try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
   try_->rereads = must_reread_;
   try_->marks = !charge_.recorded;
+  try_->is_new = charge_.is_result ? charge_.recorded && charge_.copies.empty() : !charge_.recorded;
   tried_version_ = leadership_.roster.version();
   const auto doubt_sources = lifetime_.bind([this, having] {
     for (const std::string& name : having) leadership_.roster.examine(name);
@@ -238,10 +245,9 @@ void BlobReplicator::advance() {
   });
 }
 
-// A new job's files can go to the first two candidates at once. A result leaves the cache as it is kept.
-bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress, const Json& request,
-                                       std::size_t wanted) {
-  if (request.at("accepted") || wanted < 2 || progress.candidates.size() < 2) return false;
+// A new job's files, and new letters, can go to the first two candidates at once.
+bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress, std::size_t wanted) {
+  if (!progress.is_new || wanted < 2 || progress.candidates.size() < 2) return false;
   try {
     return !progress.disks ||
            !progress.disks->share(caller, progress.candidates[0].member, progress.candidates[1].member);
@@ -281,7 +287,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
         }
         continue;
       }
-      if (turn == 0 && may_keep_together(caller, progress, request, wanted))
+      if (turn == 0 && may_keep_together(caller, progress, wanted))
         second_answer = std::async(std::launch::async, keep_on, progress.candidates[1]);
       const Json answer =
           order[turn] == 1 && second_answer.valid() ? second_answer.get() : keep_on(candidate);

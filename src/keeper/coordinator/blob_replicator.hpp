@@ -28,6 +28,8 @@ class BlobReplicator {
   void advance();
   // `machine` may have the blobs.
   void hint(const std::string& machine);
+  // Takes over the blobs of another, if both are secure on the same machines. Returns whether it did.
+  [[nodiscard]] bool absorb(const BlobReplicator& other);
   // Has the holders remove their marks. Calls `then` and wakes the coordinator when all have answered, or
   // failed to. Requires: it has been secure().
   void note_recorded(Action then = {});
@@ -80,14 +82,14 @@ class BlobReplicator {
     bool asks_all = false;             // that are up
     bool rereads = false;
     bool marks = false;
+    bool is_new = false;
     std::atomic<std::size_t> asking = 0;
     std::atomic<bool> abandoned = false;
     Instant began = now();
     Instant examined_at = now();
   };
 
-  static bool may_keep_together(const Caller& caller, const Try& progress, const Json& request,
-                                std::size_t wanted);
+  static bool may_keep_together(const Caller& caller, const Try& progress, std::size_t wanted);
   static Outcome place(const Caller& caller, Try& progress, const Json& request, std::size_t wanted,
                        const Action& doubt_sources);
   void watch_try();

@@ -88,6 +88,9 @@ std::string Coordinator::digest_of(const Stored& stored) {
     checksum.add(to_text(Json::array(
         {job.submission.id, job.submitted_at, has_ended(job.state) ? job.state : "", job.result.hash})));
   }
+  for (const auto& [life, pages] : stored.mail) {
+    for (const MailPage& page : pages) checksum.add(page.file.blobs.back().hash);
+  }
   return checksum.blob().hash;
 }
 
@@ -97,7 +100,7 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   // The catalog is about to be replaced, so a copy counts only if its machine has just read it.
   std::map<std::string, std::set<std::string>> sound;
   for (const JobRecord& job : stored.jobs) {
-    for (const KeptFile& file : kept_files(job)) {
+    for (const KeptFile& file : stored.files_of(job)) {
       if (std::ranges::none_of(file.copies, goes)) continue;
       for (const Copy& copy : file.copies) {
         if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job, file));
@@ -125,7 +128,7 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
       };
       return std::ranges::any_of(file.copies, goes) && std::ranges::none_of(file.copies, stays);
     };
-    if (std::ranges::any_of(kept_files(job), is_stranded)) stranded.push_back(job.submission.id);
+    if (std::ranges::any_of(stored.files_of(job), is_stranded)) stranded.push_back(job.submission.id);
   }
   return stranded.empty() ? "" : describe_stranded(stranded, machines);
 }
@@ -166,7 +169,8 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
       continue;
     }
     const std::uint64_t sequence = record.sequence;
-    Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true));
+    std::vector<MailPage>& mail = stored.mail[record.life];
+    Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true, std::move(mail)));
     last_sequence_ = std::max(last_sequence_, sequence);
     repairer_.note_inherited(job);
     if (job.ended()) continue;
@@ -260,6 +264,7 @@ void Coordinator::advance() {
   repairer_.advance();
   queue_.schedule(departures_.hold_up());
   answer_waiters();
+  mail_desk_.advance();
   resume_put_off();
 }
 
@@ -320,6 +325,10 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
         reply);
   }
   if (type == "delete") return remove(*job, reply);
+  if (type == "post" || type == "letters") {
+    const Reply confirmed = [this, reply](const Json& answer) { reply_from_catalog(answer, reply); };
+    return mail_desk_.take(*job, request, job->ended() ? confirmed : reply);
+  }
   if (type == "hold" || type == "resume") {
     const std::string objection = job->set_held(type == "hold");
     return reply_if_current(objection.empty() ? Json::object() : refusal(objection), reply);
@@ -335,7 +344,7 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
     return repairer_.tell_holders(*job, [this, summary, reply] { reply_from_catalog(summary, reply); });
   }
   if (request.value("at_once", false)) return reply(summary_of(*job));
-  waiters_.push_back({id, job->record().life, true, now(), reply});
+  waiters_.push_back({id, job->record().life, true, now(), reply, request.value("emitted_files", SIZE_MAX)});
   request_advance();
 }
 
@@ -587,7 +596,8 @@ void Coordinator::answer_waiters() {
     if (found == jobs_.end() || found->second->record().life != waiter.life) return true;
     const Job& job = *found->second;
     const bool has_come = waiter.for_end ? job.ended() : job.accepted() && !job.is_telling_holders();
-    if (!has_come && now() < waiter.since + 400ms) return false;
+    if (!has_come && job.count_letters(true) <= waiter.emitted_files && now() < waiter.since + 400ms)
+      return false;
     waiter.reply(summary_of(job));
     return true;
   });

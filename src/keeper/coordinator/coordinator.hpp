@@ -3,6 +3,7 @@
 
 #include "keeper/coordinator/departures.hpp"
 #include "keeper/coordinator/holder_spreader.hpp"
+#include "keeper/coordinator/mail_desk.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -38,7 +39,7 @@ class Coordinator {
   // The first three are answered when they have come about, or else within a second with how the job stands,
   // and the client then asks again. A request may arrive late or twice, so one that names a "life" applies to
   // that job alone. A "job" may be named as in set_aside.hpp. One with a "receipt" is refused if a plain id
-  // is in doubt.
+  // is in doubt. It also takes the requests of folder/letter.hpp.
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
@@ -51,6 +52,7 @@ class Coordinator {
     bool for_end = false;
     Instant since;
     Reply reply;
+    std::size_t emitted_files = SIZE_MAX;  // it is also answered once there are more
   };
 
   void request_advance();
@@ -108,6 +110,7 @@ class Coordinator {
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted
+  MailDesk mail_desk_{leadership_, jobs_};
   std::vector<Waiter> waiters_;
   std::vector<std::pair<Json, Reply>> put_off_;  // until the machines have said what they keep
 };

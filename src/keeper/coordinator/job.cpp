@@ -46,7 +46,7 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
 
 }  // namespace
 
-Job::Job(Leadership& leadership, JobRecord record, bool accepted)
+Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<MailPage> mail)
     : leadership_(leadership),
       record_(std::move(record)),
       saved_(record_),
@@ -59,6 +59,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted)
       placement_(record_.submission.machines, record_.submission.checkpoints, now(),
                  record_.submission.least_machines) {
   const std::string& id = record_.submission.id;
+  if (!mail.empty()) mailbox_ = std::make_unique<Mailbox>(leadership, id, record_.life, std::move(mail));
   if (record_.state == "done") {
     result_ = std::make_unique<KeptFiles>(leadership, id, record_.life);
     for (const KeptFile& file : keeper::kept_files(record_)) result_->add(file, {}, true);
@@ -274,7 +275,15 @@ Json Job::spent_figures() const {
           {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
 }
 
+Mailbox& Job::mailbox() {
+  if (!mailbox_)
+    mailbox_ =
+        std::make_unique<Mailbox>(leadership_, record_.submission.id, record_.life, std::vector<MailPage>());
+  return *mailbox_;
+}
+
 void Job::repair() {
+  if (mailbox_ && !deleting_) mailbox_->repair();
   if (is_dormant()) return guard_inputs();
   if (!result_ || !ended() || deleting_) return;
   result_->advance();
@@ -397,13 +406,19 @@ double Job::seconds() const { return std::chrono::duration<double>(now() - submi
 std::vector<KeptFiles*> Job::kept_sets() const {
   std::vector<KeptFiles*> sets;
   if (result_) sets.push_back(result_.get());
+  if (mailbox_) sets.push_back(&mailbox_->files());
   return sets;
 }
 
-std::vector<KeptFile> Job::kept_files() const { return keeper::kept_files(saved_); }
+std::vector<KeptFile> Job::kept_files() const {
+  std::vector<KeptFile> files = keeper::kept_files(saved_);
+  if (mailbox_) mailbox_->list_files(files);
+  return files;
+}
 
 bool Job::keeps(const std::string& hash) const {
-  return std::ranges::any_of(kept_files(), [&](const KeptFile& file) {
+  if (mailbox_ && mailbox_->keeps(hash)) return true;
+  return std::ranges::any_of(keeper::kept_files(saved_), [&](const KeptFile& file) {
     return std::ranges::count(file.blobs, hash, &Blob::hash) > 0;
   });
 }
@@ -435,6 +450,8 @@ std::optional<bool> Job::survives_without(const Names& lost) {
 
 std::string Job::need_of_files(const std::string& machine) const {
   if (std::ranges::none_of(kept_files(), std::bind_front(is_on, machine))) return "";
+  if (std::ranges::none_of(keeper::kept_files(saved_), std::bind_front(is_on, machine)))
+    return fmt::format("the messages and emitted files of job {} must be copied", record_.submission.id);
   const std::string problem = !ended() ? inputs_->problem() : result_ ? result_->problem() : "";
   return fmt::format("the {} of job {} must be copied{}", ended() ? "result" : "inputs",
                      record_.submission.id, problem.empty() ? "" : ": " + problem);
@@ -450,6 +467,8 @@ Json Job::summary() const {
                {"error", saved_.error},
                {"attempts", saved_.attempts - saved_.narrowings},
                {"checkpoints", saved_.checkpoints},
+               {"messages", count_letters(false)},
+               {"emitted_files", count_letters(true)},
                {"submitted_at", saved_.submitted_at},
                {"seconds", seconds()},
                {"result", nullptr},
@@ -469,6 +488,7 @@ Json Job::summary() const {
     if (!saved_.segments.empty()) summary["result_segments"] = list_segments(saved_.segments);
     if (!result_->problem().empty()) summary["note"] = "the result lacks a copy: " + result_->problem();
   }
+  if (mailbox_) summary["mail_is_safe"] = mailbox_->files().secure();
   if (ended()) return summary;
 
   summary["input_copies"] = saved_.copies;

@@ -16,6 +16,7 @@
 #include "keeper/coordinator/job_crew.hpp"
 #include "keeper/coordinator/job_progress.hpp"
 #include "keeper/coordinator/kept_files.hpp"
+#include "keeper/coordinator/mailbox.hpp"
 #include "keeper/coordinator/part_mover.hpp"
 
 namespace troth::keeper {
@@ -26,7 +27,7 @@ inline constexpr const char* stopped_to_narrow = "it leaves its machines to its 
 class Job {
  public:
   // `accepted` says whether the record came from the catalog.
-  Job(Leadership& leadership, JobRecord record, bool accepted);
+  Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<MailPage> mail = {});
 
   // Does whatever the reports, `tallies` and the time now call for.
   void advance(const Tallies& tallies);
@@ -36,6 +37,16 @@ class Job {
   // Writes what its attempts have spent so far.
   void save_spending();
   void look_for_files_on(const std::string& machine) { inputs_->hint(machine); }
+
+  [[nodiscard]] Mailbox& mailbox();
+  [[nodiscard]] std::size_t count_letters(bool emitted) const {
+    return mailbox_ ? mailbox_->count(emitted) : 0;
+  }
+  [[nodiscard]] bool takes_mail() const { return !has_ended(record_.state); }
+  // Whether nodes of that build and arithmetic are the ones whose work counts.
+  [[nodiscard]] bool has_identity(const std::string& identity) const {
+    return identity == (current_ ? current_->identity : record_.identity);
+  }
 
   // `usual` is as for Placement::ask().
   [[nodiscard]] Bid bid(const Fleet& fleet, const SharedNames& usual);
@@ -206,6 +217,7 @@ class Job {
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;
   std::unique_ptr<KeptFiles> result_;      // its head and segments
+  std::unique_ptr<Mailbox> mailbox_;       // null until it is used
   std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
   std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
   std::uint64_t sheltered_version_ = 0;    // of the roster

@@ -14,6 +14,7 @@ class KeptFiles {
   // `hints` and `recorded` are as in a BlobReplicator's Charge.
   BlobReplicator& add(const KeptFile& file, Names hints, bool recorded);
   void remove(const std::string& hash) { files_.erase(hash); }
+  void take(KeptFiles& from, const std::string& hash) { files_.insert(from.files_.extract(hash)); }
   [[nodiscard]] bool contains(const std::string& hash) const { return files_.contains(hash); }
   [[nodiscard]] BlobReplicator& at(const std::string& hash) { return files_.at(hash); }
   // Brings the machines of its copies up to date, and returns whether they have changed. Paths are left out,

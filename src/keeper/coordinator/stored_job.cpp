@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 namespace troth::keeper {
 
 namespace {
@@ -53,7 +55,22 @@ StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
     if (!text.empty()) job.submission = Json::parse(text);
   }
   for (const auto& [key, piece] : pieces) stored.stray_keys.push_back(key);
+  std::set<std::string> lives;
+  for (const JobRecord& job : stored.jobs) lives.insert(job.life);
+  for (const catalog::Record& record : records) {
+    if (!record.key.starts_with(mail_prefix)) continue;
+    const std::string life = life_in_mail_key(record.key);
+    lives.contains(life) ? stored.mail[life].push_back(MailPage::parse(record.value))
+                         : stored.stray_keys.push_back(record.key);
+  }
   return stored;
+}
+
+std::vector<KeptFile> StoredJobs::files_of(const JobRecord& job) const {
+  std::vector<KeptFile> files = kept_files(job);
+  if (const auto pages = mail.find(job.life); pages != mail.end())
+    std::ranges::transform(pages->second, std::back_inserter(files), &MailPage::file);
+  return files;
 }
 
 void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/records.hpp"
+#include "keeper/coordinator/mail_page.hpp"
 #include "keeper/membership/ledger.hpp"
 
 namespace troth::keeper {
@@ -13,8 +14,12 @@ namespace troth::keeper {
 [[nodiscard]] std::vector<KeptFile> kept_files(const JobRecord& record);
 
 struct StoredJobs {
-  std::vector<JobRecord> jobs;  // one that an earlier version wrote has no life
-  Names stray_keys;             // of pieces that have no record
+  std::vector<JobRecord> jobs;                        // one that an earlier version wrote has no life
+  Names stray_keys;                                   // of pieces that have no record
+  std::map<std::string, std::vector<MailPage>> mail;  // by life
+
+  // With those of its mail.
+  [[nodiscard]] std::vector<KeptFile> files_of(const JobRecord& job) const;
 };
 // May throw.
 [[nodiscard]] StoredJobs read_jobs(const std::vector<catalog::Record>& records);

@@ -282,9 +282,25 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     events_.on_groups(message, prepared_->folder / "result");
   } else if (type == "done") {
     on_done(message);
+  } else if (type == "mail") {
+    on_mail(domain, message);
   } else if (type == "answer") {
     on_answer(domain, message);
   }
+}
+
+void Attempt::on_mail(const Domain& domain, const Json& message) {
+  const auto tell = [this](std::uint32_t index, const Json& answer) {
+    const Domain& asker = domains_.at(index - domains_.front().slot.domain);
+    if (asker.process) asker.process->send(answer);
+  };
+  if (!mail_) {
+    mail_.emplace(machine_,
+                  MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_,
+                                      auditor(Occasion::checkpoint), over_},
+                  AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this)});
+  }
+  if (!spoiled()) mail_->take(domain.slot.domain, message.at("requests"));
 }
 
 void Attempt::on_crashed(const Domain& domain, const Json& message) {
@@ -482,6 +498,7 @@ void Attempt::tick() {
 Tally Attempt::tally() const {
   Tally total = checkpoint_;
   for (const Domain& domain : domains_) merge(total, domain.progress);
+  if (const std::string note = mail_ ? mail_->note() : ""; !note.empty()) total.note = note;
   if (total.note.empty() && prepared_ && prepared_->output && prepared_->output->was_cut())
     total.note = fmt::format("what its tasks print on {} has been cut", machine_.self.name);
   const Usage usage = sampler_.usage();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "keeper/monitor/activity.hpp"
+#include "keeper/node/attempt_mail.hpp"
 #include "keeper/node/checkpoint_copier.hpp"
 #include "keeper/node/launcher.hpp"
 #include "keeper/node/sampler.hpp"
@@ -94,6 +95,7 @@ class Attempt {
   void on_restore_failed(const Domain& domain, const Json& message);
   void on_unreachable(Domain& domain, std::uint32_t other);
   void accuse(const std::string& other, Duration silence);
+  void on_mail(const Domain& domain, const Json& message);
   void on_done(const Json& message);
   void on_answer(const Domain& domain, Json answer);
   void on_exit(Domain& domain, int status);
@@ -119,6 +121,7 @@ class Attempt {
   Lifetime lifetime_;
   std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
   std::optional<CheckpointCopier> copier_;
+  std::optional<AttemptMail> mail_;
   Sampler sampler_;
 
   std::shared_ptr<Prepared> prepared_;

@@ -210,7 +210,8 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",
       .restore = parts_for(layout, machine, *prepared_),
       .is_trunk = order.is_trunk,
-      .bundles = order.bundles};
+      .bundles = order.bundles,
+      .carries_mail = true};
   common.erase("domain");
   common_ = to_text(common).substr(1);
 }

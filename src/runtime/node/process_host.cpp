@@ -180,7 +180,10 @@ void ProcessHost::obey(const nlohmann::json& order) {
 }
 
 void ProcessHost::post(const std::vector<launch::MailRequest>& requests) {
-  has_keeper() ? tell({{"type", "mail"}, {"requests", requests}}) : direct_mail_.post(requests);
+  if (!has_keeper()) return direct_mail_.post(requests);
+  if (!launch_.carries_mail)
+    return domain_.fail("the cluster's keepers are too old for emit and receive; upgrade them");
+  tell({{"type", "mail"}, {"requests", requests}});
 }
 
 void ProcessHost::cannot_emit(std::string_view why) {

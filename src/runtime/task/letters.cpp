@@ -52,13 +52,6 @@ void read_or_leave(const std::string& name, const std::function<void()>& read) {
   }
 }
 
-void end_emit(detail::Invocation call) {
-  const std::string problem = launch::letter_problem(true, letter_arguments(*call.arguments).second,
-                                                     emitted_bytes(*call.inputs[0]).size());
-  if (!problem.empty()) throw error(problem);
-  detail::return_value(detail::new_parcel({}));
-}
-
 void end_receive(detail::Invocation call) {
   Worker& worker = *Worker::current();
   if (worker.is_rehearsing()) throw error("the message is on another machine");
@@ -117,7 +110,13 @@ bool post_letter(ThreadContext& context, Task& task) {
   task.letter = outbox.last_serial.fetch_add(1) % (unwanted_letter - 1) + 1;
   if (task.spec.kind == emit_kind) {
     Parcel*& value = task.inputs()[0];
-    if (value->failed || emitted_bytes(*value).size() > launch::max_letter_bytes) return false;
+    if (value->failed) return false;
+    const std::string problem =
+        launch::letter_problem(true, request_of(task).name, emitted_bytes(*value).size());
+    if (!problem.empty()) {
+      domain.fail(problem);
+      return false;
+    }
     try {
       Envelope(domain, task.letter).write(emitted_bytes(*value));
     } catch (const std::system_error& problem) {
@@ -136,7 +135,7 @@ bool post_letter(ThreadContext& context, Task& task) {
 }
 
 void end_letter(std::uint32_t kind, detail::Invocation call) {
-  kind == emit_kind ? end_emit(call) : end_receive(call);
+  kind == emit_kind ? detail::return_value(detail::new_parcel({})) : end_receive(call);
 }
 
 launch::MailRequest request_of(const Task& posted) {

@@ -1,0 +1,59 @@
+#include "keeper/coordinator/mail_desk.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::chrono::milliseconds longest_mail_wait{400};
+
+auto posting(const Json& request) {
+  return [post = Mailbox::Post{request.at("emitted"), request.at("letters"), request.value("from", "")},
+          identity = request.value("identity", "")](Job& job) {
+    using Door = Mailbox::Door;
+    const bool admits = job.takes_mail() && (!post.is_emitted || job.has_identity(identity));
+    const Json answer = job.mailbox().post(post, job.ended() ? Door::shut
+                                                 : admits    ? Door::open
+                                                             : Door::shut_for_now);
+    return std::pair(answer, answer.contains("missing") || !answer.contains("waiting"));
+  };
+}
+
+auto listing(const Json& request) {
+  return [is_emitted = request.at("emitted").get<bool>(), is_named = request.contains("name"),
+          name = request.value("name", ""), seen = request.value("after", std::size_t{0})](Job& job) {
+    Mailbox& mailbox = job.mailbox();
+    const std::vector<Letter> letters =
+        is_named ? mailbox.named(is_emitted, name) : mailbox.after(is_emitted, seen);
+    const Json answer{{"letters", letters},
+                      {"count", mailbox.count(is_emitted)},
+                      {"state", job.state()},
+                      {"error", job.record().error}};
+    return std::pair(answer, !letters.empty() || job.ended());
+  };
+}
+
+}  // namespace
+
+void MailDesk::take(Job& job, const Json& request, Answer answer) {
+  Asker asker{.job = job.record().submission.id,
+              .life = job.record().life,
+              .until = request.value("at_once", false) ? Instant() : now() + longest_mail_wait,
+              .answer = std::move(answer)};
+  request.at("type") == "post" ? asker.look = posting(request) : asker.look = listing(request);
+  if (!serve(asker)) askers_.push_back(std::move(asker));
+}
+
+void MailDesk::advance() { std::erase_if(askers_, std::bind_front(&MailDesk::serve, this)); }
+
+bool MailDesk::serve(const Asker& asker) const {
+  const auto found = jobs_.find(asker.job);
+  if (found == jobs_.end() || found->second->record().life != asker.life) return true;
+  auto [answer, is_news] = asker.look(*found->second);
+  if (!is_news && now() < asker.until) return false;
+  if (!is_news && leadership_.is_ailing())
+    answer.update({{"waiting", "the catalog does not answer"}, {"try_others", true}});
+  asker.answer(std::move(answer));
+  return true;
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,218 @@
+#include "keeper/coordinator/mailbox.hpp"
+
+#include <numeric>
+
+#include "launch/mail.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+constexpr std::size_t most_letters_listed = 1000;
+// A page is copied again as a whole, to one machine.
+constexpr std::uint64_t full_page_bytes = std::uint64_t{256} << 20;
+constexpr std::chrono::seconds batch_patience{30};
+
+Json waiting_for(const std::string& why) { return {{"waiting", why}}; }
+Json objection(const std::string& why) { return {{"objection", why}}; }
+
+bool has_room(const MailPage& page, std::size_t letters) {
+  const std::vector<Blob>& blobs = page.file.blobs;
+  return blobs.size() + letters <= max_letters_in_page &&
+         std::transform_reduce(blobs.begin(), blobs.end(), std::uint64_t{0}, std::plus(),
+                               std::mem_fn(&Blob::bytes)) < full_page_bytes;
+}
+
+}  // namespace
+
+Mailbox::Mailbox(Leadership& leadership, std::string job, std::string life, std::vector<MailPage> pages)
+    : leadership_(leadership),
+      job_(std::move(job)),
+      life_(std::move(life)),
+      lifetime_(leadership.machine.loop),
+      pages_(std::move(pages)) {
+  for (std::uint32_t page = 0; page < pages_.size(); ++page) {
+    files_.add(pages_[page].file, {}, true);
+    recorded_copies_.push_back(pages_[page].file.copies);
+    for (std::uint32_t row = 0; row < pages_[page].entries.size(); ++row) index({page, row});
+  }
+  for (Kind* const each : {&sent_, &emitted_}) each->recorded = each->places.size();
+}
+
+void Mailbox::index(Place place) {
+  const MailPage::Entry& entry = pages_[place.page].entries[place.row];
+  Kind& letters = kind(entry.is_emitted);
+  letters.places.resize(std::max<std::size_t>(letters.places.size(), entry.position + 1));
+  letters.places[entry.position] = place;
+  letters.positions[entry.name] = entry.position;
+  hashes_.insert(pages_[place.page].file.blobs[place.row].hash);
+}
+
+BlobReplicator& Mailbox::replicator_of(std::uint32_t page) {
+  return files_.at(pages_[page].file.blobs.front().hash);
+}
+
+Letter Mailbox::letter_at(bool is_emitted, std::size_t position) {
+  const auto [page, row] = kind(is_emitted).places[position];
+  Letter letter{pages_[page].entries[row].name, pages_[page].file.blobs[row]};
+  letter.bytes = letter.blob.bytes - letter_line(job_, life_, is_emitted, letter.name).size();
+  letter.may_be_lost = !replicator_of(page).lost_hash().empty();
+  for (const Copy& copy : replicator_of(page).copies()) {
+    const Roster::Entry* const entry = leadership_.roster.find(copy.machine);
+    if (entry == nullptr || entry->state == "down") continue;
+    Names& addresses = letter.addresses;
+    addresses.insert(entry->state == "up" ? addresses.begin() : addresses.end(),
+                     entry->report.member.address);
+  }
+  return letter;
+}
+
+std::vector<Letter> Mailbox::named(bool is_emitted, const std::string& name) {
+  const Kind& letters = kind(is_emitted);
+  const auto found = letters.positions.find(name);
+  if (found == letters.positions.end() || found->second >= letters.recorded) return {};
+  return {letter_at(is_emitted, found->second)};
+}
+
+std::vector<Letter> Mailbox::after(bool is_emitted, std::size_t seen) {
+  std::vector<Letter> letters;
+  for (; seen < count(is_emitted) && letters.size() < most_letters_listed; ++seen)
+    letters.push_back(letter_at(is_emitted, seen));
+  return letters;
+}
+
+Json Mailbox::post(const Post& post, Door door) {
+  const Kind& letters = kind(post.is_emitted);
+  Post fresh{post.is_emitted, {}, post.from};
+  std::set<std::string> batches;
+  bool all_kept = true;
+  for (const Letter& letter : post.letters) {
+    if (const std::vector<Letter> kept = named(post.is_emitted, letter.name); !kept.empty()) {
+      if (kept.front().blob.hash != letter.blob.hash)
+        return objection(launch::second_value_error(post.is_emitted, letter.name));
+      continue;
+    }
+    all_kept = false;
+    if (const auto batch = letters.arriving.find(letter.name); batch != letters.arriving.end()) {
+      batches.insert(batch->second);
+    } else if (!letters.positions.contains(letter.name) &&
+               std::ranges::count(fresh.letters, letter.name, &Letter::name) == 0) {
+      fresh.letters.push_back(letter);
+    }
+  }
+  if (all_kept) return {{"kept", true}};
+  if (door == Door::shut) return objection(fmt::format("job {} has ended", job_));
+  if (door == Door::shut_for_now) return waiting_for("");
+  Json standing = waiting_for("");
+  for (const std::string& batch : batches) standing = advance(batch);
+  return fresh.letters.empty() ? standing : begin(fresh);
+}
+
+Json Mailbox::begin(const Post& fresh) {
+  std::size_t all = fresh.letters.size();
+  for (const Kind* const each : {&sent_, &emitted_}) all += each->places.size() + each->arriving.size();
+  if (all > max_letters) {
+    return objection(fmt::format("{} is over the limit of {} messages and emitted files in one job",
+                                 launch::describe_letter(fresh.is_emitted, fresh.letters.back().name),
+                                 max_letters));
+  }
+  if (fresh.from.empty()) return {{"missing", leadership_.machine.self.name}};
+  const std::string& batch = fresh.letters.front().blob.hash;
+  KeptFile file;
+  for (const Letter& letter : fresh.letters) {
+    file.blobs.push_back(letter.blob);
+    kind(fresh.is_emitted).arriving[letter.name] = batch;
+  }
+  batches_[batch].post = fresh;
+  arriving_.add(file, {fresh.from}, true);
+  return advance(batch);
+}
+
+Json Mailbox::advance(const std::string& batch) {
+  batches_.at(batch).asked_at = now();
+  const BlobReplicator& copies = arriving_.at(batch);
+  if (!copies.busy() && copies.secure()) {
+    record(batch);
+    return waiting_for("");
+  }
+  if (!copies.busy() && copies.out_of_reach()) {
+    Json standing{{"missing", leadership_.machine.self.name}, {"waiting", copies.problem()}};
+    drop(batch);
+    return standing;
+  }
+  if (!copies.busy()) arriving_.advance();
+  return waiting_for(copies.problem());
+}
+
+// Has a page's replicator take the batch's over, and returns that page.
+std::uint32_t Mailbox::shelve(const std::string& batch) {
+  const std::vector<Letter>& letters = batches_.at(batch).post.letters;
+  KeptFile held{{letters.front().blob}};
+  arriving_.update(held);
+  const Names holders = machines_of(held.copies);
+  if (const auto open = open_pages_.find(holders); open != open_pages_.end()) {
+    const std::uint32_t page = open->second;
+    if (has_room(pages_[page], letters.size()) && pages_[page].file.copies == held.copies &&
+        replicator_of(page).absorb(arriving_.at(batch)))
+      return page;
+  }
+  files_.take(arriving_, batch);
+  recorded_copies_.push_back(held.copies);
+  pages_.push_back({{.copies = held.copies}});
+  return open_pages_[holders] = static_cast<std::uint32_t>(pages_.size() - 1);
+}
+
+void Mailbox::record(const std::string& batch) {
+  const std::uint32_t page = shelve(batch);
+  const Post& post = batches_.at(batch).post;
+  std::vector<MailPage::Entry>& entries = pages_[page].entries;
+  for (const Letter& letter : post.letters) {
+    pages_[page].file.blobs.push_back(letter.blob);
+    entries.push_back(
+        {post.is_emitted, static_cast<std::uint32_t>(kind(post.is_emitted).places.size()), letter.name});
+    index({page, static_cast<std::uint32_t>(entries.size() - 1)});
+  }
+  write(page);
+  drop(batch);
+}
+
+void Mailbox::drop(const std::string& batch) {
+  arriving_.remove(batch);
+  const Post post = std::move(batches_.extract(batch).mapped().post);
+  for (const Letter& letter : post.letters) kind(post.is_emitted).arriving.erase(letter.name);
+}
+
+// Writes land in order, so all that was indexed before this one is recorded with it.
+void Mailbox::write(std::uint32_t page) {
+  leadership_.ledger.write(mail_key(life_, page), pages_[page].text(),
+                           lifetime_.bind([this, page, copies = pages_[page].file.copies,
+                                           sent = sent_.places.size(), emitted = emitted_.places.size()] {
+                             recorded_copies_[page] = copies;
+                             sent_.recorded = sent;
+                             emitted_.recorded = emitted;
+                             leadership_.wake();
+                           }));
+}
+
+void Mailbox::repair() {
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    if (const auto& [hash, batch] = *next++; now() > batch.asked_at + batch_patience) drop(std::string(hash));
+  }
+  arriving_.advance();
+  files_.advance();
+  for (std::uint32_t page = 0; page < pages_.size(); ++page) {
+    if (files_.update(pages_[page].file)) write(page);
+  }
+}
+
+void Mailbox::erase() {
+  for (std::size_t page = 0; page < pages_.size(); ++page)
+    leadership_.ledger.write(mail_key(life_, page), std::nullopt, [] {});
+}
+
+void Mailbox::list_files(std::vector<KeptFile>& files) const {
+  for (std::size_t page = 0; page < pages_.size(); ++page)
+    files.emplace_back(pages_[page].file).copies = recorded_copies_[page];
+}
+
+}  // namespace troth::keeper

@@ -1,0 +1,87 @@
+// One job's messages and emitted files; folder/letter.hpp has the requests. For the loop's thread only.
+//
+// Invariants:
+// 1. The catalog gets a letter once two machines have synced it, and nobody is told of it before that. A copy
+//    that never got so far stays on its disk until the job is deleted, and is never read.
+// 2. The first letter of a name that is written stays its only one.
+// 3. None is written after the job's end has been, so whoever sees that end has seen them all.
+#pragma once
+
+#include "folder/letter.hpp"
+#include "keeper/coordinator/kept_files.hpp"
+#include "keeper/coordinator/mail_page.hpp"
+
+namespace troth::keeper {
+
+class Mailbox {
+ public:
+  struct Post {
+    bool is_emitted = false;
+    std::vector<Letter> letters;
+    std::string from;
+  };
+  enum class Door { open, shut_for_now, shut };
+
+  Mailbox(Leadership& leadership, std::string job, std::string life, std::vector<MailPage> pages);
+
+  // Takes the next step, and returns how it stands. Call it again whenever the coordinator is woken.
+  [[nodiscard]] Json post(const Post& post, Door door);
+  [[nodiscard]] std::size_t count(bool is_emitted) const { return kind(is_emitted).recorded; }
+  // These two give only what is recorded.
+  [[nodiscard]] std::vector<Letter> named(bool is_emitted, const std::string& name);
+  [[nodiscard]] std::vector<Letter> after(bool is_emitted, std::size_t seen);
+
+  // Has the copies checked and made again, if that is due.
+  void repair();
+  // Nothing may be called afterwards that writes.
+  void erase();
+  [[nodiscard]] KeptFiles& files() { return files_; }
+  [[nodiscard]] bool keeps(const std::string& hash) const { return hashes_.contains(hash); }
+  // Adds them with the holders that the catalog has.
+  void list_files(std::vector<KeptFile>& files) const;
+
+ private:
+  struct Place {
+    std::uint32_t page = 0;
+    std::uint32_t row = 0;
+  };
+  struct Kind {
+    std::vector<Place> places;
+    std::size_t recorded = 0;                        // the rest are being written
+    std::map<std::string, std::uint32_t> positions;  // by name
+    std::map<std::string, std::string> arriving;     // the batch that has each name
+  };
+  // Letters that are being copied. It goes by the hash of the first.
+  struct Batch {
+    Post post;
+    Instant asked_at;
+  };
+
+  [[nodiscard]] Kind& kind(bool is_emitted) { return is_emitted ? emitted_ : sent_; }
+  [[nodiscard]] const Kind& kind(bool is_emitted) const { return is_emitted ? emitted_ : sent_; }
+  [[nodiscard]] BlobReplicator& replicator_of(std::uint32_t page);
+  [[nodiscard]] Letter letter_at(bool is_emitted, std::size_t position);
+  void index(Place place);
+  [[nodiscard]] Json begin(const Post& fresh);
+  [[nodiscard]] Json advance(const std::string& batch);
+  [[nodiscard]] std::uint32_t shelve(const std::string& batch);
+  void record(const std::string& batch);
+  void drop(const std::string& batch);
+  void write(std::uint32_t page);
+
+  Leadership& leadership_;
+  const std::string job_;
+  const std::string life_;
+  Lifetime lifetime_;
+  std::vector<MailPage> pages_;
+  std::vector<std::vector<Copy>> recorded_copies_;  // of each page
+  std::map<Names, std::uint32_t> open_pages_;       // by their holders
+  std::set<std::string> hashes_;
+  Kind sent_;
+  Kind emitted_;
+  std::map<std::string, Batch> batches_;
+  KeptFiles files_{leadership_, job_, life_};
+  KeptFiles arriving_{leadership_, job_, life_};
+};
+
+}  // namespace troth::keeper
