@@ -340,6 +340,15 @@ Json Client::call(const std::string& type, const Json& request, Duration patienc
   return answer;
 }
 
+Json Client::poll(const std::string& type, const Json& request) {
+  try {
+    return try_call(type, request, 2s);
+  } catch (const NoAnswer& error) {
+    if (!has_answered()) throw;
+    return {{"again", error.what()}, {"unheard", true}};
+  }
+}
+
 std::string stop_keeper(Connection& keeper, const Json& manner) {
   try {
     keeper.set_timeout(keeper::bulk_timeout);

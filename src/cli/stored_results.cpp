@@ -136,6 +136,12 @@ std::vector<fs::path> stored_results(const fs::path& dir) {
   return files;
 }
 
+std::vector<fs::path> stored_keepers(const fs::path& dir) {
+  Found found;
+  collect(dir, deepest_copy, found);
+  return found.keepers;
+}
+
 std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job) {
   for (const fs::path& copy : stored_results(dir)) {
     if (copy.stem() == keeper::JobName(job).id) return keeper_of(copy) / keeper::kept_folder;

@@ -8,6 +8,8 @@ namespace troth::cli {
 
 // Every copy of a result in `dir` or below it. The checksums are not checked.
 [[nodiscard]] std::vector<fs::path> stored_results(const fs::path& dir);
+// The keepers' folders there.
+[[nodiscard]] std::vector<fs::path> stored_keepers(const fs::path& dir);
 
 // One that has a copy of the job's result, and no credentials.
 [[nodiscard]] std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job);

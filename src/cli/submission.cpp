@@ -8,6 +8,7 @@
 #include <regex>
 #include <sstream>
 
+#include "cli/emitted_files.hpp"
 #include "cli/environment_choice.hpp"
 #include "cli/holders.hpp"
 #include "cli/launch/standard_input.hpp"
@@ -108,17 +109,6 @@ bool copies_share_file_system(const Json& copies) {
   return devices.size() == 1 && files.size() == copies.size();
 }
 
-// A job outlives a restart of every keeper, so a command that has reached the cluster once does not give up
-// at the first silence.
-Json poll(Client& client, const std::string& type, const Json& request) {
-  try {
-    return client.try_call(type, request, 2s);
-  } catch (const NoAnswer& error) {
-    if (!client.has_answered()) throw;
-    return {{"again", error.what()}, {"unheard", true}};
-  }
-}
-
 void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) {
   receiver.set_timeout(keeper::bulk_timeout);
   receiver.call("put", {{"blob", blob}});
@@ -137,7 +127,7 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
 // For when the coordinator has no room. Returns the machine that took the files, or null if one that may
 // have room does not answer.
 Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
-  const Json status = poll(client, "status", {{"jobs", false}});
+  const Json status = client.poll("status", {{"jobs", false}});
   bool all_refuse = !status.contains("again");
   for (const Json& machine : status.value("machines", Json::array())) {
     if (machine.at("state") != "up" || machine.at("name") == status.at("coordinator")) continue;
@@ -158,7 +148,7 @@ Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& r
 
 // Whether the machine that upload_elsewhere() gave has gone down or started again since.
 bool is_lost(Client& client, const Json& holder) {
-  const Json status = poll(client, "status", {{"jobs", false}});
+  const Json status = client.poll("status", {{"jobs", false}});
   if (status.contains("again")) return false;
   const auto is_there = [&](const Json& machine) {
     return machine.at("name") == holder.at("name") && machine.at("state") != "down" &&
@@ -200,6 +190,14 @@ void complete_results(Client& client, Json& status) {
   }
 }
 
+void name_inputs(keeper::Submission& submission, const std::vector<NamedInput>& named) {
+  const auto by_path = submission.inputs;
+  for (const auto& [name, path, is_temporary] : named) {
+    if (is_temporary) submission.inputs.erase(path);
+    submission.inputs[name] = by_path.at(path);
+  }
+}
+
 }  // namespace
 
 Parcel wrap(const JobOptions& options) {
@@ -228,6 +226,7 @@ Parcel wrap(const JobOptions& options) {
 
   Names inputs = inputs_among(options.command);
   inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());
+  for (const NamedInput& input : options.named_inputs) inputs.push_back(input.path);
   for (const std::string& input : inputs) {
     if (!fs::is_regular_file(input))
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
@@ -236,6 +235,7 @@ Parcel wrap(const JobOptions& options) {
     submission.inputs[input] =
         add(has_no_true_size(input) ? parcel.copies.emplace_back(copy_of(input))->path() : fs::path(input));
   }
+  name_inputs(submission, options.named_inputs);
   submission.environment = choose_environment(options);
   if (const std::string excess = keeper::excess_of(submission); !excess.empty())
     throw std::runtime_error(excess);
@@ -246,7 +246,8 @@ Parcel wrap(const JobOptions& options) {
     parcel.copies.push_back(copy_standard_input(max_standard_input_bytes));
     submission.inputs[launch::standard_input] = add(parcel.copies.back()->path());
   } else {
-    submission.lacks_standard_input = kind != InputKind::empty;
+    submission.lacks_standard_input =
+        kind != InputKind::empty && !submission.inputs.contains(launch::standard_input);
   }
   return parcel;
 }
@@ -264,7 +265,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
     if (!holder.is_null() && is_lost(client, holder)) holder = nullptr;
     request.erase("uploaded_to");
     if (!holder.is_null()) request["uploaded_to"] = holder.at("name");
-    const Json answer = poll(client, "submit", request);
+    const Json answer = client.poll("submit", request);
     if (answer.value("copying", false)) deadline += now() - began;
     if (answer.contains("life") || (!request["ticket"].is_null() && client.doubts() != doubts))
       may_exist = true;
@@ -308,17 +309,21 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
 bool lacked_standard_input(const Json& job) { return job.at("error") == keeper::unsent_input_error; }
 
 Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
-               const std::function<void()>& check) {
+               const std::function<void()>& check, EmittedFiles* emitted) {
   const Instant began = now();
   ProgressLine progress;
   StallWatch stall(client.dir());
   Json request = first_inquiry(client, job);
   for (Instant heard = now();;) {
     if (check) check();
-    Json answer = poll(client, "wait", request);
+    Json answer = client.poll("wait", request);
     remark_on_namesakes(answer);
     // From here on it is that job, even if another takes its id.
     if (answer.contains("life")) request = {{"job", job}, {"life", answer["life"]}};
+    if (emitted != nullptr && answer.contains("emitted_files")) {
+      request["emitted_files"] = answer["emitted_files"];
+      emitted->keep_up_with(answer);
+    }
     if (!answer.contains("unheard")) heard = now();
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {

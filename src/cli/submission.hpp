@@ -6,9 +6,18 @@
 
 namespace troth::cli {
 
+class EmittedFiles;
+
+struct NamedInput {
+  std::string name;  // as the program reads it
+  std::string path;
+  bool is_temporary = false;  // or else it is listed by its path too, so that no result replaces it
+};
+
 struct JobOptions {
   Names command;
   Names inputs;
+  std::vector<NamedInput> named_inputs;
   Names environment;  // NAME=VALUE or NAME
   Names keeper_variables;
   bool has_callers_environment = false;
@@ -40,9 +49,9 @@ void submit(Client& client, const Parcel& parcel, Duration patience);
 [[nodiscard]] bool lacked_standard_input(const Json& job);
 
 // Returns the job's summary once it has ended, with the whole text of its result. Progress goes to stderr.
-// `check` is called every few seconds, and may throw.
+// `check` is called every few seconds, and may throw. `emitted` gets each file as it comes.
 [[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
-                             const std::function<void()>& check = {});
+                             const std::function<void()>& check = {}, EmittedFiles* emitted = nullptr);
 
 // Of the job that has the id now, or only of that `life` if one is given.
 keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,

@@ -1,20 +1,17 @@
-// submit, wait, result, logs, cancel, why, trace, jobs and delete, and a session of them.
+#include "cli/commands/job_commands.hpp"
+
 #include <fmt/format.h>
 
-#include <iostream>
 #include <regex>
 
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
-#include "cli/launch/lease.hpp"
-#include "cli/launch/remote_cluster.hpp"
-#include "cli/options.hpp"
+#include "cli/emitted_files.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "cli/stored_results.hpp"
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
-#include "control/checks.hpp"
 #include "control/unfinished_files.hpp"
 #include "folder/set_aside.hpp"
 
@@ -26,22 +23,6 @@ namespace {
 constexpr Duration keeper_start_time = std::chrono::seconds(10);
 constexpr std::int32_t max_priority = 1000000;
 
-struct JobCommandOptions {
-  ClusterAddress where;
-  std::string job;
-  JobOptions submission;
-  bool json = false;
-  double timeout = 0;
-  fs::path out;
-  TraceFilter filter;
-  Names jobs;
-  bool all = false;
-};
-
-Json summary_of(Client& client, const std::string& job) {
-  return client.call("wait", first_inquiry(client, job));
-}
-
 void take_machines(const std::string& text, JobOptions& job) {
   std::smatch found;
   if (text.size() < 32 &&
@@ -51,6 +32,58 @@ void take_machines(const std::string& text, JobOptions& job) {
     if (job.least_machines <= job.machines) return;
   }
   throw CLI::ValidationError("--machines", "give N or MIN:MAX, from 1 up and with MIN at most MAX");
+}
+
+// The coordinator tells every machine too, or releases the files, in its own time. Returns the failures.
+// A stopped cluster knows only what some folder has noted, so it throws if none has.
+std::map<std::string, std::string> tell_machines(Client& client, const keeper::Deletions& deleted) {
+  using namespace std::chrono_literals;
+  for (const Instant deadline = keeper::now() + 10s;; std::this_thread::sleep_for(200ms)) {
+    const Json machines = client.call("status", {{"jobs", false}}).at("machines");
+    auto failures = client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
+      keeper.call("note_deletions", {{"deleted", deleted}});
+    });
+    if (failures.size() < machines.size() || failures.empty()) return failures;
+    if (keeper::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("the catalog has the change, but no machine has noted it in its folder ({}: {})",
+                      failures.begin()->first, failures.begin()->second));
+    }
+  }
+}
+
+// The same as obtain_result(), for a cluster that has stopped. None if its folders know nothing of the job.
+std::optional<keeper::Unpacked> read_stopped_cluster(const JobCommandOptions& options, const fs::path& out) {
+  const fs::path& dir = options.where.dir;
+  const keeper::JobName name(options.job);
+  const Addressee job{name.id, name.key.empty() ? read_receipt(dir, name.id) : name.key};
+  const std::size_t emitted = options.with_emitted ? write_stored_files(stored_keepers(dir), job, out) : 0;
+  std::optional<keeper::Unpacked> result = read_stored_result(dir, options.job, out);
+  if (emitted == 0) return result;
+  const std::string doubt = fmt::format(
+      "these folders have {} of job {}'s emitted files, and only a running cluster knows whether that is all",
+      emitted, options.job);
+  if (!result) throw std::runtime_error(doubt);
+  result->spared.push_back(doubt);
+  return result;
+}
+
+keeper::Unpacked fetch_with_emitted(Client& client, const JobCommandOptions& options, const fs::path& out) {
+  const Json job = summary_of(client, options.job);
+  if (!job.contains("emitted_files")) return fetch_result(client, options.job, out);  // it is set aside
+  remark_on_namesakes(job);
+  EmittedFiles emitted(client, {job.at("id"), job.at("life")}, out);
+  if (options.follow || job["emitted_files"] > 0) emitted.deliver(options.follow);
+  keeper::Unpacked result = fetch_result(client, options.job, out, job["life"]);
+  require_distinct_names(client, options.follow ? summary_of(client, options.job) : job, result.files);
+  if (!emitted.problem().empty()) result.spared.push_back(emitted.problem());
+  return result;
+}
+
+}  // namespace
+
+Json summary_of(Client& client, const std::string& job) {
+  return client.call("wait", first_inquiry(client, job));
 }
 
 void add_submit_options(CLI::App& command, JobCommandOptions& options) {
@@ -90,13 +123,15 @@ keeper::Unpacked obtain_result(const JobCommandOptions& options, const fs::path&
   std::optional<Client> client;
   try {
     client.emplace(options.where.connect());
-    return fetch_result(*client, options.job, out);
+    if (options.follow) client->allow_to_start(keeper_start_time);
+    return options.with_emitted ? fetch_with_emitted(*client, options, out)
+                                : fetch_result(*client, options.job, out);
   } catch (const std::runtime_error& error) {
     if (client && client->has_answered()) throw;
     const fs::path& dir = options.where.dir;
     if (dynamic_cast<const NotRunning*>(&error) != nullptr ||
         !security::Credentials::exist_in(dir / keeper::credentials_folder)) {
-      if (auto stored = read_stored_result(dir, options.job, out)) return std::move(*stored);
+      if (auto stored = read_stopped_cluster(options, out)) return std::move(*stored);
     } else if (const std::optional<fs::path> kept = folder_with_result(dir, options.job)) {
       throw std::runtime_error(
           fmt::format("{}. The cluster may be running, and have deleted job {} since this folder last heard. "
@@ -113,27 +148,17 @@ void run_result(const JobCommandOptions& options) {
   announce_files(result);
 }
 
+void run_send(const JobCommandOptions& options) {
+  const std::string bytes = read_message(options.message, options.file == "-" ? "/dev/stdin" : options.file);
+  Client client = options.where.connect();
+  const Json job = summary_of(client, options.job);
+  Correspondent(client).send({job.at("id"), job.value("life", "")}, options.message, bytes,
+                             time_to_accept(options));
+}
+
 void run_logs(const JobCommandOptions& options) {
   Client client = options.where.connect();
   print_logs(client, options.job, stdout, options.filter.nodes);
-}
-
-// The coordinator tells every machine too, or releases the files, in its own time. Returns the failures.
-// A stopped cluster knows only what some folder has noted, so it throws if none has.
-std::map<std::string, std::string> tell_machines(Client& client, const keeper::Deletions& deleted) {
-  using namespace std::chrono_literals;
-  for (const Instant deadline = keeper::now() + 10s;; std::this_thread::sleep_for(200ms)) {
-    const Json machines = client.call("status", {{"jobs", false}}).at("machines");
-    auto failures = client.for_each_machine(machines, [&](const std::string&, keeper::Connection& keeper) {
-      keeper.call("note_deletions", {{"deleted", deleted}});
-    });
-    if (failures.size() < machines.size() || failures.empty()) return failures;
-    if (keeper::now() > deadline) {
-      throw std::runtime_error(
-          fmt::format("the catalog has the change, but no machine has noted it in its folder ({}: {})",
-                      failures.begin()->first, failures.begin()->second));
-    }
-  }
 }
 
 void run_cancel(const JobCommandOptions& options) {
@@ -215,147 +240,6 @@ void run_delete(const JobCommandOptions& options) {
     remark("troth: logs remain on {} for now: {}\n", machine, failure);
 }
 
-// Serves the Python package: one line of JSON in, and one out. It keeps its connection, so that a request
-// costs no process and no handshake.
-class ClientSession {
- public:
-  void serve() {
-    keeper::remove_unfinished_files_on_signals();
-    for (std::string line; std::getline(std::cin, line);) print_json(reply_to(line));
-  }
-
- private:
-  Json reply_to(const std::string& line) {
-    try {
-      return {{"answer", answer(Json::parse(line))}};
-    } catch (const CLI::ParseError& error) {
-      return {{"cause", "usage"}, {"error", error.what()}};
-    } catch (const NoAnswer& error) {
-      return {{"cause", "unreachable"}, {"error", error.what()}};
-    } catch (const std::exception& error) {
-      return {{"cause", "refused"}, {"error", error.what()}};
-    }
-  }
-
-  Json answer(const Json& request) {
-    const std::string type = request.at("type");
-    JobCommandOptions options{.where = {request.value("dir", ""), request.value("connect", Names())},
-                              .job = request.value("job", "")};
-    options.jobs = {options.job};
-    if (type == "start") return start(options.where.dir, request.at("words"));
-    if (type == "submit") return submit_job(options, request);
-    if (type == "look") return look(client(options), options.job);
-    if (type == "status") return status(client(options), request.at("jobs"));
-    if (type == "find") return summary_of(client(options), options.job);
-    if (type == "result") return write_files(options, request.at("out"));
-    static const std::map<std::string, void (*)(const JobCommandOptions&)> commands{
-        {"cancel", run_cancel}, {"hold", run_hold}, {"resume", run_resume}, {"delete", run_delete}};
-    if (!commands.contains(type))
-      throw std::runtime_error("this troth command is too old for the request '" + type + "'");
-    commands.at(type)(options);
-    return nullptr;
-  }
-
-  Client& client(const JobCommandOptions& options) {
-    if (!client_) client_.emplace(options.where.connect());
-    return *client_;
-  }
-
-  static void parse(CLI::App& command, const Names& words) {
-    command_line() = words;
-    command.parse(Names(words.rbegin(), words.rend()));
-  }
-
-  // The cluster lasts as long as the session.
-  Json start(const fs::path& dir, const Names& words) {
-    ClusterOptions options{.dir = dir};
-    CLI::App command;
-    add_cluster_options(command, options);
-    parse(command, words);
-    if (is_remote(options))
-      throw CLI::ValidationError("--hosts", "start such a cluster with troth up, and join it");
-    const Lease& lease = lease_.emplace(dir, options.disk);
-    options.dir = lease.dir();
-    start_cluster(options, lease.leash());
-    return options.dir;
-  }
-
-  Json submit_job(JobCommandOptions& options, const Json& request) {
-    CLI::App command;
-    add_submit_options(command, options);
-    parse(command, request.at("words"));
-    const Json& named = request.at("inputs");
-    for (const Json& input : named) options.submission.inputs.push_back(input.at("path"));
-    Parcel parcel = wrap(options.submission);
-    name_inputs(parcel.submission, named);
-    submit(client(options), parcel, time_to_accept(options));
-    const std::string& id = parcel.submission.id;
-    try {
-      return summary_of(client(options), id);
-    } catch (const std::runtime_error&) {
-      // The job is durable, so an error here would have the caller submit a second.
-      return {{"id", id}, {"life", read_receipt(options.where.dir, id)}, {"state", "queued"}};
-    }
-  }
-
-  // A user's file stays listed by its path too, so that no result replaces it. A null name is the standard
-  // input.
-  static void name_inputs(keeper::Submission& submission, const Json& named) {
-    const auto by_path = submission.inputs;
-    for (const Json& input : named) {
-      const std::string path = input.at("path");
-      const Json& name = input.at("name");
-      if (input.at("temporary")) submission.inputs.erase(path);
-      if (name.is_null()) submission.lacks_standard_input = false;
-      submission.inputs[name.is_null() ? launch::standard_input : name.get<std::string>()] = by_path.at(path);
-    }
-    if (const std::string excess = keeper::excess_of(submission); !excess.empty())
-      throw std::runtime_error(excess);
-  }
-
-  static Json status(Client& client, bool with_jobs) {
-    constexpr Duration patience = std::chrono::seconds(3);
-    if (!with_jobs) return client.try_call("status", {{"jobs", false}}, patience);
-    Json whole = status_with_jobs(client, patience, true);
-    whole.erase("again");
-    explain_catalog(client.dir(), whole);
-    return whole;
-  }
-
-  // Has no "report" while the cluster can decide nothing.
-  static Json look(Client& client, const std::string& job) {
-    using namespace std::chrono_literals;
-    Json report;
-    try {
-      report = client.try_call("wait", glance_at(client, job), 2s);
-    } catch (const NoAnswer&) {
-      // A job outlives a restart of every keeper.
-      client.allow_to_start(60s);
-      report = client.try_call("wait", glance_at(client, job), 60s);
-    }
-    if (report.contains("again"))
-      return {{"ended", false}, {"line", "waiting: " + report["again"].get<std::string>()}};
-    const bool ended = keeper::has_ended(report.at("state"));
-    if (ended) report = await_job(client, job, std::nullopt);
-    return {{"ended", ended}, {"line", describe_progress(report)}, {"report", report}};
-  }
-
-  // Returns each path as numbers, since it may hold any bytes.
-  static Json write_files(const JobCommandOptions& options, const std::string& out) {
-    const keeper::Unpacked result = obtain_result(options, out);
-    if (!result.spared.empty()) announce_files(result);
-    Json paths = Json::array();
-    for (const fs::path& file : result.files)
-      paths.push_back(std::vector<std::uint8_t>(file.native().begin(), file.native().end()));
-    return paths;
-  }
-
-  std::optional<Lease> lease_;
-  std::optional<Client> client_;
-};
-
-}  // namespace
-
 void add_job_commands(CLI::App& app) {
   const auto options = std::make_shared<JobCommandOptions>();
   const auto add = [&](const char* name, const char* help, void (*run)(const JobCommandOptions&)) {
@@ -379,8 +263,17 @@ void add_job_commands(CLI::App& app) {
   command->add_flag("--json", options->json, "Print one JSON object");
   command->add_option("--timeout", options->timeout, "Seconds after which to stop waiting");
 
-  add_for_job("result", "Print a job's result and write its files", run_result)
-      ->add_option("--out", options->out, "The folder for the files; the default is the current one");
+  command = add_for_job("result", "Print a job's result, and write its files and those that it has emitted",
+                        run_result);
+  command->add_option("--out", options->out, "The folder for the files; the default is the current one");
+  command->add_flag("--follow", options->follow, "Write each emitted file as it comes, until the job ends");
+
+  command = add_for_job("send", "Give a job a message; succeeds once that is durable", run_send);
+  command->add_option("name", options->message, "As the job's troth::receive has it")->required();
+  command->add_option("file", options->file, "Its contents, or - for the standard input")->required();
+  command->add_option("--timeout", options->timeout,
+                      "Seconds to wait for a cluster that cannot take it (60)");
+
   const auto add_nodes = [&](CLI::App* to) {
     to->add_option("--node", options->filter.nodes, "Only these nodes")
         ->delimiter(',')
@@ -410,7 +303,7 @@ void add_job_commands(CLI::App& app) {
   CLI::Option* all = command->add_flag("--all", options->all, "Every job that has ended");
   command->add_option("jobs", options->jobs, "Their ids, or ID@LIFE")->excludes(all);
 
-  app.add_subcommand("session")->group("")->callback([] { ClientSession().serve(); });
+  app.add_subcommand("session")->group("")->callback(serve_session);
 }
 
 }  // namespace troth::cli

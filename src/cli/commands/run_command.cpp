@@ -4,6 +4,7 @@
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
+#include "cli/emitted_files.hpp"
 #include "cli/launch/job_folder.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
@@ -49,9 +50,13 @@ int report(const RunOptions& options, Client& client, const Json& job, const fs:
     if (!job_folder.empty()) {
       keep_outcome(job_folder, client, job, out);
       remark("the job's report and output are in {}\n", job_folder.string());
+      require_distinct_names(client, job, keeper::list_folder(job_folder / "files"));
     } else if (job.value("result_files", 0) > 0) {
-      announce_files(fetch_result(client, id, out));
+      const keeper::Unpacked result = fetch_result(client, id, out);
+      announce_files(result);
+      require_distinct_names(client, job, result.files);
     }
+    if (job.contains("undelivered")) throw std::runtime_error(job["undelivered"].get<std::string>());
   });
   if (options.job.trace) try_to([&] { remark("{}\n", write_trace(client, job, {}, {}, out)); });
   int status = 1;
@@ -93,7 +98,7 @@ class OwnCluster {
   }
 
   // Returns the ended job.
-  Json run(Client& client, Parcel& parcel, const fs::path& job_folder) {
+  Json run(Client& client, Parcel& parcel, const fs::path& job_folder, const fs::path& out) {
     const std::string id = parcel.submission.id;
     std::optional<OutputFollower> output;
     if (!job_folder.empty()) output.emplace(dir(), Names{id}, job_folder);
@@ -102,17 +107,18 @@ class OwnCluster {
     try {
       LossWatch losses(dir(), is_temporary_, id);
       Json job = await_delivery(
-          client, id, [&] { losses.look(lost_machines()); },
+          client, id, out, [&] { losses.look(lost_machines()); },
           [this] { return hosts_ && hosts_->awaits_silent_host(); });
       if (checkpoints_) check_interrupt();         // which would keep the result from being delivered
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
+      if (job.contains("undelivered")) return job;
       lease_.spare_only(result_paths(job));
       if (hosts_) hosts_->spare_only(result_paths(job));
       return job;
     } catch (const Interrupted&) {
       forget_interrupt();
-      checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir())) : give_up(client, id);
+      checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir()), id, out) : give_up(client, id);
       if (!output) try_to([&] { print_logs(client, id, stderr); });
       throw;
     }
@@ -162,11 +168,11 @@ int run(RunOptions& options) {
   OwnCluster cluster(options, checkpoints);
   const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
   Client client(cluster.dir());
-  Json job = cluster.run(client, parcel, job_folder);
+  Json job = cluster.run(client, parcel, job_folder, options.out);
   // As in a direct run, a pipe or terminal is read only for a program that wants it.
   if (lacked_standard_input(job)) {
     parcel = wrap_with_input(options.job, parcel);
-    job = cluster.run(client, parcel, job_folder);
+    job = cluster.run(client, parcel, job_folder, options.out);
   }
   const int status = report(options, client, job, job_folder);
   if (status == 0) cluster.note_delivered();

@@ -11,8 +11,10 @@
 #include <csignal>
 
 #include "base/linux.hpp"
+#include "cli/emitted_files.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/submission.hpp"
+#include "launch/annex.hpp"
 
 namespace troth::cli {
 
@@ -37,13 +39,15 @@ void prune(const fs::path& path, const std::set<fs::path>& spared) {
   ::rmdir(path.c_str());  // the spared files may be another host's
 }
 
-// A result begins with its header, which a program does not. Throws if the file cannot be read.
+// A result or an emitted file begins with its header, which a program does not. Throws if the file cannot be
+// read.
 bool may_be_result(const fs::path& file) {
   constexpr std::string_view header = R"({"files":[)";
-  std::string start(header.size(), '\0');
+  const std::string emitted = fmt::format("{}{}", launch::annex_start, keeper::emitted_annex);
+  std::string start(emitted.size(), '\0');
   if (::read(keeper::Descriptor(file, O_RDONLY).get(), start.data(), start.size()) < 0)
     keeper::throw_errno("cannot read " + file.string());
-  return start == header;
+  return start.starts_with(header) || start == emitted;
 }
 
 bool is_held_by(const fs::path& keeper_folder, int leash) {
@@ -183,12 +187,14 @@ void Lease::bid_farewell() const {
   if (!farewell_.empty()) ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
 }
 
-Json await_delivery(Client& client, const std::string& id, const std::function<void()>& check,
-                    const std::function<bool()>& may_return) {
+Json await_delivery(Client& client, const std::string& id, const fs::path& out,
+                    const std::function<void()>& check, const std::function<bool()>& may_return) {
   try {
-    for (;;) {
+    for (EmittedFiles emitted(client, {id, ""}, out.empty() ? "." : out);;) {
       try {
-        return await_job(client, id, std::nullopt, check);
+        Json job = await_job(client, id, std::nullopt, check, &emitted);
+        if (!emitted.problem().empty()) job["undelivered"] = emitted.problem();
+        return job;
       } catch (const NoAnswer&) {
         if (!may_return || !may_return()) throw;
       }

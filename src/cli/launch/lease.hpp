@@ -24,7 +24,8 @@ class Lease {
   [[nodiscard]] const fs::path& dir() const { return dir_; }
   [[nodiscard]] int leash() const { return leash_.get(); }
 
-  // Only these files stay when a temporary folder is removed. Until this is called, every result does.
+  // Only these files stay when a temporary folder is removed. Until this is called, every result and emitted
+  // file does.
   void spare_only(const Names& files) { spared_.emplace(files.begin(), files.end()); }
   // The user has the result. If its copies are where the system keeps temporary files, later leases on this
   // host remove them in time.
@@ -46,8 +47,9 @@ class Lease {
 };
 
 // Returns the ended job. If its result cannot be taken over, this says where that stays, and throws.
+// Emitted files go to `out` as they come, and the job has "undelivered" if some did not, which says why.
 // A cluster that does not answer is waited for while `may_return`.
-[[nodiscard]] Json await_delivery(Client& client, const std::string& id,
+[[nodiscard]] Json await_delivery(Client& client, const std::string& id, const fs::path& out,
                                   const std::function<void()>& check = {},
                                   const std::function<bool()>& may_return = {});
 

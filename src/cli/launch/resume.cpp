@@ -5,6 +5,7 @@
 
 #include <regex>
 
+#include "cli/emitted_files.hpp"
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/output.hpp"
@@ -259,10 +260,12 @@ LastingCheckpoints::~LastingCheckpoints() {
   ::rmdir(folder_.parent_path().c_str());
 }
 
-void LastingCheckpoints::make_final_cut(const std::vector<fs::path>& keepers) const {
+void LastingCheckpoints::make_final_cut(const std::vector<fs::path>& keepers, const std::string& job,
+                                        const fs::path& out) const {
   std::error_code ignored;
   fs::create_directory(folder_ / draining_file, ignored);
   drain_keepers(keepers);
+  write_stored_files(keepers, {job, ""}, out.empty() ? "." : out);
 }
 
 Json LastingCheckpoints::settings() const {

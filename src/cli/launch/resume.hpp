@@ -34,8 +34,10 @@ class LastingCheckpoints {
   // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
   // Throws if the name is in use for another job.
   void adopt(Parcel& parcel) const;
-  // The allocation is ending. Returns once the keepers of those folders have stopped.
-  void make_final_cut(const std::vector<fs::path>& keepers) const;
+  // The allocation is ending. Returns once the keepers of those folders have stopped, and `out` has
+  // the files that the job has emitted there, which the next run will not emit again.
+  void make_final_cut(const std::vector<fs::path>& keepers, const std::string& job,
+                      const fs::path& out) const;
 
   // `state` is that of the ended job.
   void note_ended(std::string state) { ending_ = std::move(state); }

@@ -110,7 +110,7 @@ class Task {
       if (!meeting_.is_finished()) {
         if (checkpoints_ && submitted_ && dynamic_cast<const Interrupted*>(&error) != nullptr) {
           reviver_.reset();
-          checkpoints_->make_final_cut({keeper_folder()});
+          checkpoints_->make_final_cut({keeper_folder()}, plan_.job, out_);
         }
         // Once the job is in, the others can do without this task.
         if (!submitted_) meeting_.finish(Json::object());
@@ -293,13 +293,13 @@ class Task {
     await_turn(client);
     // The others may deliver the result while this node is paused or cut off.
     const auto check = [this] { meeting_.leave_if_finished(); };
-    Json job = await_delivery(client, meeting_.await("job", Instant::max()), check);
+    Json job = await_delivery(client, meeting_.await("job", Instant::max()), out_, check);
     // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
     if (parcel_ && lacked_standard_input(job)) {
       submitted_ = false;
       parcel_ = wrap_with_input(options, *parcel_);
       hand_in(client);
-      job = await_delivery(client, parcel_->submission.id, check);
+      job = await_delivery(client, parcel_->submission.id, out_, check);
     }
     if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
@@ -309,7 +309,9 @@ class Task {
     output_.reset();
     if (step_.task != 0) missing_first_ = {plan_.nodes.front(), plan_.order.join.front()};
     const int status = report(client, job, plan_.job_folder);
-    meeting_.finish({{"state", job.at("state")}, {"copies", result_paths(job)}, {"delivered", status == 0}});
+    Json outcome{{"state", job.at("state")}, {"delivered", status == 0}};
+    if (!job.contains("undelivered")) outcome["copies"] = result_paths(job);
+    meeting_.finish(outcome);
     return status;
   }
 
