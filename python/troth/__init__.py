@@ -7,6 +7,8 @@
 from ._cluster import Cluster
 from ._errors import Closed, Error, JobFailed, Refused, Unreachable, UsageError
 from ._job import Job
+from ._mail import Emitted
 from ._result import Result
 
-__all__ = ["Closed", "Cluster", "Error", "Job", "JobFailed", "Refused", "Result", "Unreachable", "UsageError"]
+__all__ = ["Closed", "Cluster", "Emitted", "Error", "Job", "JobFailed", "Refused", "Result",
+           "Unreachable", "UsageError"]

@@ -6,12 +6,17 @@ import shutil
 import sys
 import threading
 import time
-from collections.abc import Callable
-from typing import Any
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any
 
 from ._errors import Closed, JobFailed, Unreachable
+from ._mail import Emitted, Mail
 from ._result import Result
 from ._session import Link
+from ._submission import Content
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
 
 SHORTEST_PAUSE_SECONDS = 0.002
 LONGEST_PAUSE_SECONDS = 0.1
@@ -68,6 +73,25 @@ class Job(concurrent.futures.Future[Result]):
                 if is_last:
                     return super().result(0)
 
+    def send(self, name: str, content: Content) -> None:
+        """Gives the job a message for `troth::receive`: a path's contents, bytes, or an array in `.npy` format.
+
+        It is durable when this returns. To send the same again does no harm, and other bytes are refused.
+        """
+        self._mail().send(name, content)
+
+    def get(self, name: str, timeout: float | None = None) -> "NDArray[Any]":
+        """Waits for the job to emit a `.npy` file, and returns its array."""
+        return self._mail().find(name, timeout).array()
+
+    def read(self, name: str, timeout: float | None = None) -> bytes:
+        """Waits for the job to emit a file, and returns its contents."""
+        return self._mail().find(name, timeout).read()
+
+    def emitted(self, timeout: float | None = None) -> Iterator[Emitted]:
+        """Yields every file that the job emits, as it comes. If the job fails or is cancelled, it then raises."""
+        return self._mail().each(timeout)
+
     def cancel(self) -> bool:
         """Ends the job, even if it is running. Returns False if it has ended in another way."""
         if not self.done():
@@ -99,6 +123,9 @@ class Job(concurrent.futures.Future[Result]):
         """What the job is waiting for."""
         self._link.call("find", job=self._name)
         return self._link.output_of("why", self.id)
+
+    def _mail(self) -> Mail:
+        return Mail(self._link, self._name, self.result)
 
     def _change(self, kind: str) -> None:
         self._link.call(kind, job=self._name)

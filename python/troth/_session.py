@@ -45,27 +45,42 @@ class Session:
                                              stdout=other_end.fileno(), start_new_session=True)
         self._replies = self._socket.makefile("rb")
 
-    def call(self, request: dict[str, Any]) -> Any:
+    def call(self, request: dict[str, Any], attachment: bytes | None = None) -> Any:
+        if attachment is not None:
+            request = {**request, "attached": len(attachment)}
         try:
             line = json.dumps(request, ensure_ascii=False).encode() + b"\n"
         except UnicodeEncodeError:
             raise UsageError("arguments, variables and file names must be UTF-8") from None
         try:
-            self._socket.sendall(line, socket.MSG_NOSIGNAL)
-            line = self._replies.readline()
+            # A session that refuses an attachment says why, and ends without reading it.
+            with contextlib.suppress(ConnectionError):
+                self._socket.sendall(line, socket.MSG_NOSIGNAL)
+                self._socket.sendall(attachment or b"", socket.MSG_NOSIGNAL)
+            reply = self._read_reply()
         except ConnectionError:
-            line = b""
+            reply = None
         except BaseException:
             # Its late reply would be taken for that of the next request.
             self.interrupt()
             raise
-        if not line.endswith(b"\n"):
+        if reply is None:
             raise Error(f"'{self._command} session' ended with status {self._process.wait()}; "
                         "it was killed, or is older than this package")
-        reply = json.loads(line)
         if "error" in reply:
             raise CAUSES[reply["cause"]](reply["error"])
         return reply["answer"]
+
+    def _read_reply(self) -> dict[str, Any] | None:
+        """None if it is cut short."""
+        line = self._replies.readline()
+        if not line.endswith(b"\n"):
+            return None
+        reply: dict[str, Any] = json.loads(line)
+        if "attached" not in reply:
+            return reply
+        attachment = self._replies.read(reply["attached"])
+        return {"answer": attachment} if len(attachment) == reply["attached"] else None
 
     def is_alive(self) -> bool:
         return self._process.poll() is None
@@ -102,7 +117,7 @@ class Link:
     def is_inherited(self) -> bool:
         return os.getpid() != self._pid
 
-    def call(self, kind: str, **fields: Any) -> Any:
+    def call(self, kind: str, attachment: bytes | None = None, **fields: Any) -> Any:
         if self.is_inherited():
             raise Closed("a Cluster does not work after a fork; use Cluster.join(cluster.dir) in the child")
         with self._lock:
@@ -111,7 +126,8 @@ class Link:
             self._busy[session] = kind
         answered = False
         try:
-            answer = session.call({"type": kind, "dir": str(self.folder), "connect": self._connect, **fields})
+            request = {"type": kind, "dir": str(self.folder), "connect": self._connect, **fields}
+            answer = session.call(request, attachment)
             answered = True
             return answer
         except Error:

@@ -3,7 +3,7 @@
 import numbers
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeAlias, Union
+from typing import TYPE_CHECKING, Any, BinaryIO, TypeAlias, Union
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -24,6 +24,18 @@ def word(value: object) -> str:
     return os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
 
 
+def write_content(stream: BinaryIO, content: object, role: str) -> None:
+    """Bytes as they are, and an array in `.npy` format."""
+    if isinstance(content, (bytes, bytearray, memoryview)):
+        stream.write(content)
+    elif hasattr(content, "__array__"):
+        import numpy
+
+        numpy.save(stream, numpy.asanyarray(content), allow_pickle=False)
+    else:
+        raise TypeError(f"{role} is a path, bytes or an array, not {type(content).__name__}")
+
+
 class Inputs:
     """A job's inputs that have names of their own. Those that are in memory are written to `scratch`."""
 
@@ -39,14 +51,8 @@ class Inputs:
             self.named.append({"name": name, "path": word(content), "temporary": False})
             return
         path = self._scratch / f"{len(self.named)}.npy"
-        if isinstance(content, (bytes, bytearray, memoryview)):
-            path.write_bytes(content)
-        elif hasattr(content, "__array__"):
-            import numpy
-
-            numpy.save(path, numpy.asanyarray(content), allow_pickle=False)
-        else:
-            raise TypeError(f"an input is a path, bytes or an array, not {type(content).__name__}")
+        with path.open("wb") as stream:
+            write_content(stream, content, "an input")
         self.named.append({"name": name, "path": str(path), "temporary": True})
 
     def word_for(self, position: int, argument: object) -> str:

@@ -20,6 +20,7 @@ from harness import BIN, PATIENCE_SECONDS, SCRIPTED_NODE, ClusterTest, eventuall
 import troth
 
 ECHO = BIN.parent / "tests/echo_job"
+PEN_PAL = BIN.parent / "tests/pen_pal"
 EXAMPLES = pathlib.Path(__file__).resolve().parents[2] / "examples"
 
 
@@ -228,6 +229,53 @@ class LossesTest(ClientTest):
         ended = subprocess.run([sys.executable, "-c", script, ECHO], stdout=subprocess.PIPE, start_new_session=True)
         self.assertEqual((ended.returncode, ended.stdout), (-signal.SIGKILL, b"alive\n"))
         eventually("nothing runs", lambda: not self.processes())
+
+
+class MailTest(ClientTest):
+    def test_dependent_arrays_come_back_with_the_coordinator_killed_halfway(self):
+        cluster = self.cluster(3)
+        job = cluster.submit(PEN_PAL, "echo")
+        eventually("the catalog has its holders", lambda: len(cluster.status()["catalog"]["holders"]) == 3)
+        array = np.asfortranarray(np.random.default_rng(1).random((300, 7)) * (1 + 2j))
+        for turn in range(100):
+            job.send(f"in-{turn}", array)
+            if turn == 50:
+                self.kill_machines(cluster.status()["coordinator"])
+            answer = job.get(f"out-{turn}", PATIENCE_SECONDS)
+            np.testing.assert_array_equal(answer, array, strict=True)
+            answer += 1
+            array = answer
+        job.send("in-100", b"")
+        self.assertEqual([file.name for file in job.emitted()], [f"out-{turn}" for turn in range(100)])
+        with self.assertRaisesRegex(KeyError, "has emitted no file absent"):
+            job.get("absent")
+
+    def test_files_outlive_a_cancel_and_refusals_name_their_cause(self):
+        cluster = self.cluster()
+        job = cluster.submit(PEN_PAL, "echo")
+        with self.assertRaises(futures.TimeoutError):
+            job.read("out-0", timeout=0)
+        with self.assertRaisesRegex(troth.Refused, "needs a plain name"):
+            job.send("a/b", bytes(8 << 20))
+        with self.assertRaisesRegex(troth.Refused, "over the limit of 1 GiB"):
+            job.send("large", bytes((1 << 30) + 1))
+        with self.assertRaisesRegex(TypeError, "a message is a path, bytes or an array"):
+            job.send("in-0", 7)
+        right_hand_side = np.arange(1 << 21) * 1j
+        job.send("in-0", right_hand_side)
+        with self.assertRaisesRegex(troth.Refused, "with other bytes"):
+            job.send("in-0", b"other")
+        np.testing.assert_array_equal(job.get("out-0"), right_hand_side)
+        pathlib.Path("plain").write_bytes(b"by path")
+        job.send("in-1", "plain")
+        self.assertEqual(job.read("out-1"), b"by path")
+        job.cancel()
+        files = cluster.job(job.id).emitted()
+        self.assertEqual(next(files).array().shape, right_hand_side.shape)
+        self.assertEqual(next(files).save("out").read_bytes(), b"by path")
+        self.assertRaises(futures.CancelledError, next, files)
+        with self.assertRaisesRegex(troth.JobFailed, "needs a plain name"):
+            cluster.submit(PEN_PAL, "write", "a/b", "text").get("a")
 
 
 class PackageTest(ClientTest):

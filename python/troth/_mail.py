@@ -1,0 +1,90 @@
+"""Messages to a running job, and the files that it emits."""
+
+import concurrent.futures
+import io
+import os
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from ._session import Link
+from ._submission import word, write_content
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+
+class Emitted:
+    """A file that a job has emitted, with its `name` and its `size` in bytes. Each call fetches it."""
+
+    def __init__(self, link: Link, job: str, letter: dict[str, Any]) -> None:
+        self.name: str = letter["name"]
+        self.size: int = letter["bytes"]
+        self._link = link
+        self._job = job
+        self._letter = letter
+
+    def __repr__(self) -> str:
+        return f"<troth.Emitted {self.name!r}, {self.size} bytes>"
+
+    def read(self) -> bytes:
+        """The contents."""
+        data: bytes = self._link.call("read", job=self._job, letter=self._letter)
+        return data
+
+    def array(self) -> "NDArray[Any]":
+        """The array in a `.npy` file."""
+        import numpy
+
+        array: NDArray[Any] = numpy.load(io.BytesIO(self.read()), allow_pickle=False)
+        return array
+
+    def save(self, folder: str | os.PathLike[str]) -> Path:
+        """Writes it to `folder`, as `troth result --out` does, and returns its path."""
+        self._link.call("save", job=self._job, letter=self._letter, out=str(Path(folder).absolute()))
+        return Path(folder).absolute() / self.name
+
+
+class Mail:
+    """One job's. `raise_ending` waits until the job is seen to have ended, and raises unless it is done."""
+
+    def __init__(self, link: Link, job: str, raise_ending: Callable[[], object]) -> None:
+        self._link = link
+        self._job = job
+        self._raise_ending = raise_ending
+
+    def send(self, name: str, content: object) -> None:
+        if isinstance(content, (str, os.PathLike)):
+            self._link.call("send", job=self._job, name=name, path=os.path.abspath(word(content)))
+            return
+        if not isinstance(content, bytes):
+            stream = io.BytesIO()
+            write_content(stream, content, "a message")
+            content = stream.getvalue()
+        self._link.call("send", content, job=self._job, name=name)
+
+    def find(self, name: str, timeout: float | None) -> Emitted:
+        for letter in self._await(timeout, name=name):
+            return Emitted(self._link, self._job, letter)
+        raise KeyError(f"job {self._job.partition('@')[0]} is done, and has emitted no file {name}")
+
+    def each(self, timeout: float | None) -> Iterator[Emitted]:
+        seen = 0
+        while letters := self._await(timeout, after=seen):
+            seen += len(letters)
+            yield from (Emitted(self._link, self._job, letter) for letter in letters)
+
+    def _await(self, timeout: float | None, **which: object) -> list[dict[str, Any]]:
+        """Returns none only if the job is done."""
+        deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
+        while True:
+            is_late = time.monotonic() >= deadline
+            answer = self._link.call("emitted", job=self._job, which={**which, "at_once": is_late})
+            if answer["letters"]:
+                return list(answer["letters"])
+            if answer["ended"]:
+                self._raise_ending()
+                return []
+            if time.monotonic() >= deadline:
+                raise concurrent.futures.TimeoutError(f"the job has emitted no such file within {timeout} s")

@@ -1,0 +1,98 @@
+// Usage: pen_pal echo              emits each message in-K as out-K, until one is empty
+//        pen_pal flood COUNT BYTES emits that many files out-K at once
+//        pen_pal gather COUNT      asks that often, at once, for the messages in-0 to in-2
+//        pen_pal sweep COUNT BAD GATE  groups emit out-K, but BAD throws; the last waits until GATE exists
+//        pen_pal chorus COUNT      groups emit in-K as out-K
+//        pen_pal write NAME TEXT...  emits each pair; the result has the file "result"
+//        pen_pal sum               adds the doubles of the message "terms"
+#include <filesystem>
+#include <numeric>
+#include <thread>
+#include <troth/troth.hpp>
+
+namespace {
+
+using Bytes = troth::buffer<char>;
+using Count = std::uint64_t;
+
+std::string in(Count index) { return "in-" + std::to_string(index); }
+std::string out(Count index) { return "out-" + std::to_string(index); }
+troth::report saying(Count number) { return {std::to_string(number), {}}; }
+
+troth::future<troth::report> echo(Count turn, const Bytes& message) {
+  if (message.empty()) return troth::ready(saying(turn));
+  troth::emit(out(turn), message);
+  return troth::spawn<echo>({.place = troth::on_node(turn)}, turn + 1, troth::receive(in(turn + 1)));
+}
+
+Bytes filled(Count index, Count bytes) {
+  Bytes made(bytes);
+  if (bytes < (1 << 30)) std::fill_n(made.mutable_data(), bytes, static_cast<char>(index));
+  return made;
+}
+
+troth::report total_size(const std::vector<Bytes>& messages) {
+  return saying(std::transform_reduce(messages.begin(), messages.end(), Count{0}, std::plus(),
+                                      std::mem_fn(&Bytes::size)));
+}
+
+troth::future<void> solve(Count index, Count bad, const std::string& gate) {
+  while (!gate.empty() && !std::filesystem::exists(gate))
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  if (index == bad) throw troth::user_error("resonance");
+  return troth::emit(out(index), std::vector<Count>(index, index));
+}
+
+troth::future<void> repeat(Count index) { return troth::emit(out(index), troth::receive(in(index))); }
+
+troth::task<troth::report> after_all(std::vector<troth::future<void>> files) {
+  std::string failure;
+  for (const troth::future<void>& file : files) {
+    try {
+      co_await file;
+    } catch (const troth::error& error) {
+      failure = error.what();
+    }
+  }
+  if (!failure.empty()) throw troth::user_error(failure);
+  co_return saying(files.size());
+}
+
+troth::report sum(const troth::buffer<double>& terms) {
+  return saying(static_cast<Count>(std::reduce(terms.begin(), terms.end())));
+}
+
+troth::future<troth::report> in_groups(const std::vector<std::string>& words) {
+  std::vector<troth::future<void>> files;
+  for (Count index = 0, count = std::stoull(words.at(1)); index < count; ++index) {
+    const troth::hints group{
+        .priority = static_cast<std::int64_t>(index), .team = troth::part(index, count), .group = true};
+    files.push_back(words[0] == "chorus" ? troth::spawn<repeat>(group, index)
+                                         : troth::spawn<solve>(group, index, std::stoull(words.at(2)),
+                                                               index + 1 == count ? words.at(3) : ""));
+  }
+  return troth::spawn<after_all>(files);
+}
+
+troth::future<troth::report> root(const std::vector<std::string>& words) {
+  const std::string& mode = words.at(0);
+  if (mode == "echo") return troth::spawn<echo>(Count{0}, troth::receive(in(0)));
+  if (mode == "sum") return troth::spawn<sum>(troth::receive<double>("terms"));
+  if (mode == "sweep" || mode == "chorus") return in_groups(words);
+  if (mode == "write") {
+    for (std::size_t next = 1; next < words.size(); next += 2) troth::emit(words[next], words.at(next + 1));
+    return troth::ready(troth::report{"written", {{"result", Bytes()}}});
+  }
+  const Count count = std::stoull(words.at(1));
+  std::vector<troth::future<Bytes>> messages;
+  for (Count index = 0; index < count; ++index) {
+    if (mode == "gather") messages.push_back(troth::receive(in(index % 3)));
+    if (mode == "flood") troth::emit(out(index), troth::spawn<filled>(index, std::stoull(words.at(2))));
+  }
+  if (mode == "gather") (void)troth::receive("never read");
+  return troth::spawn<total_size>(messages);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }
