@@ -7,6 +7,7 @@ from pathlib import PurePath
 import hermits
 import history
 import jobs
+import mail
 from jobs import Job
 from record import Json
 
@@ -87,6 +88,8 @@ class Checker:
             self.check_identity(story)
             self.check_reads(story)
             self.check_stalls(story)
+            if story.job.kind == "talk":
+                self.check_mail(story)
             if story.ends():
                 self.check_end(story)
                 self.check_history(story)
@@ -106,6 +109,14 @@ class Checker:
             for round_, column, value in event["reads"]:
                 right = round_ < len(rows) and column < story.job.width and rows[round_][column] == value
                 self.require("G1.read", right, f"{story} read {value} from cell ({round_}, {column})")
+
+    def check_mail(self, story: Story) -> None:
+        for promise, untruths in (
+            ("G9.message", list(mail.wrong_messages(story.events["send"]))),
+            ("G9.file", list(mail.wrong_files(story.job, story.events["emitted"]))),
+            ("G9.kept", list(mail.lost_files(story.job, story.events["emitted"]))),
+        ):
+            self.require(promise, not untruths, f"{story}: {untruths[:2]}")
 
     def check_text(self, story: Story, text: str) -> None:
         job = story.job
@@ -174,7 +185,7 @@ class Checker:
             self.check_text(story, text)
         self.require("G3.no-leak", first["leaked"] == 0, f"{story} leaked {first['leaked']} promises")
         for fetched in story.events["result"]:
-            right = fetched["files"] == jobs.result_files(story.job)
+            right = fetched["files"] == jobs.result_files(story.job) | jobs.emitted_files(story.job)
             self.require("G5.fetch", right, f"`troth result` of {story} gave other files")
         places = self.synced_places(story, first["at"])
         self.require("G5.synced", len(places) >= 2, f"{story} was done when synced only in {sorted(places)}")

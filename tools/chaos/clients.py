@@ -3,10 +3,12 @@
 import contextlib
 import json
 import random
+import re
 import subprocess
 import tempfile
 import threading
 import time
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict
 from pathlib import Path
@@ -18,6 +20,10 @@ from cluster import PATIENCE_SECONDS, Cluster, eventually, remarks
 from jobs import Job
 from machine import MACHINE_VARIABLES, Machine
 from record import Json
+
+
+def fingerprints(folder: str, pattern: str = "*") -> dict[str, str]:
+    return {path.name: jobs.fingerprint(path.read_bytes()) for path in Path(folder).glob(pattern)}
 
 
 class Client:
@@ -79,7 +85,7 @@ class Client:
         """Fetches a result, and puts its text in the report."""
         with tempfile.TemporaryDirectory(dir=self.cluster.site.scratch) as out:
             answer = self.cluster.troth("result", report["id"], "--out", out, via=self.via)
-            files = {path.name: jobs.fingerprint(path.read_bytes()) for path in Path(out).iterdir()}
+            files = fingerprints(out)
         name = " ".join(report["command"][1:])
         if answer.returncode == 0:
             report["result"] = answer.stdout.removesuffix("\n")
@@ -87,6 +93,59 @@ class Client:
         else:
             self.record.add("no result", job=name, error=answer.stderr[-300:])
         return answer.returncode == 0
+
+    def send(self, job: Job, name: str, round_: int, is_other: bool = False, is_last_word: bool = False,
+             seconds: float = 20) -> str:
+        """Gives "kept", "refused" for its bytes, "late", or else what the command said."""
+        with tempfile.NamedTemporaryFile(dir=self.cluster.site.scratch) as file:
+            Path(file.name).write_bytes(b"other" if is_other else jobs.message(job, round_))
+            answer = self.cluster.troth("send", name, f"say-{round_}", file.name, via=self.via, seconds=seconds)
+        refusals = [word for text, word in (("other bytes", "refused"), ("has ended", "late")) if text in answer.stderr]
+        outcome = "kept" if answer.returncode == 0 else [*refusals, answer.stderr[-300:]][0]
+        self.record.add("send", job=" ".join(job.arguments()), round=round_, is_other=is_other,
+                        is_last_word=is_last_word, outcome=outcome)
+        return outcome
+
+    def follow(self, job: Job, name: str, seconds: float) -> bool:
+        """Fetches emitted files for that long. Gives whether that was to the job's end."""
+        with tempfile.TemporaryDirectory(dir=self.cluster.site.scratch) as out:
+            answer = self.cluster.troth("result", name, "--follow", "--out", out, via=self.via, seconds=seconds)
+            files = fingerprints(out, "[!.]*")  # a command that is killed may leave a draft
+        state = "done" if answer.returncode == 0 else "".join(re.findall(r"its state is (\w+)", answer.stderr))
+        self.record.add("emitted", job=" ".join(job.arguments()), files=files, state=state,
+                        announced=re.findall(r"^wrote .*/(.*)$", answer.stderr, re.MULTILINE))
+        return bool(state)
+
+    def talk(self, job: Job, rng: random.Random) -> None:
+        """Submits a job and sends all its messages, some twice or with other bytes too. Meanwhile it fetches files."""
+        name = self.submit(job, "--timeout=8", f"--machines=1:{rng.randint(1, 2 * len(self.cluster.machines))}")
+        for round_ in range(job.rounds):
+            if rng.random() < 0.3:
+                self.send(job, name, round_, seconds=rng.random() * 0.1)
+            if not eventually(lambda: self.send(job, name, round_, seconds=8) == "kept"):
+                self.record.expect("G6.advances", False, f"{name} took no message {round_}")
+                return
+            self.cluster.talks[name] = job, round_ + 1
+            if rng.random() < 0.2:
+                self.send(job, name, round_, is_other=True, seconds=8)
+            if rng.random() < 0.5:
+                self.follow(job, name, rng.random() * 0.4)
+            if rng.random() < 0.08:
+                self.hold_awhile(job, name, rng.random() / 2)
+            if rng.random() < 0.03:
+                eventually(lambda: self.cancel(job, name))
+                return
+        self.follow(job, name, 8)
+
+    def hold_awhile(self, job: Job, name: str, seconds: float) -> None:
+        """A fault may leave the job held, until take_stock()."""
+        answer = self.cluster.troth("hold", name, via=self.via, seconds=8)
+        self.record.add("hold", job=" ".join(job.arguments()), code=answer.returncode, error=answer.stderr[-300:])
+        time.sleep(seconds)
+        self.resume(name)
+
+    def resume(self, name: str) -> None:
+        self.cluster.troth("resume", name, via=self.via, seconds=8)
 
     def read_log(self, report: Json) -> list[list[int]]:
         """Every read that a graph job has logged, repeats included."""
@@ -98,10 +157,11 @@ class Client:
         )
         return reads
 
-    def cancel(self, job: Job, name: str) -> None:
+    def cancel(self, job: Job, name: str) -> bool:
         self.record.add("cancelling", job=" ".join(job.arguments()))
         answer = self.cluster.troth("cancel", name, via=self.via)
         self.record.add("cancel ended", code=answer.returncode, error=answer.stderr[-300:])
+        return answer.returncode == 0
 
     def delete(self, job: Job, name: str) -> None:
         deleted = eventually(lambda: self.cluster.troth("delete", name, via=self.via).returncode == 0)
@@ -124,20 +184,27 @@ class Client:
         if name and manner == "cancel":
             time.sleep(moment)
             self.cancel(job, name)
+        holds = job.seed % 5 == 0 and "--no-checkpoints" not in options
+        if name and holds:
+            time.sleep(moment / 2)
+            self.hold_awhile(job, name, 1 - moment)
         while name and not stopping.is_set():
             if report := self.wait(name, 3):
                 if report["state"] == "done":
                     self.fetch(report)
                 self.read_log(report)
                 return
+            if holds:
+                self.resume(name)
             time.sleep(0.1)
 
 
 @contextlib.contextmanager
 def load(
-    cluster: Cluster, seed: int, clients: int = 3, draw: Callable[[random.Random], Job] = jobs.random_job
+    cluster: Cluster, seed: int, clients: int = 3, draw: Callable[[random.Random], Job] = jobs.random_job,
+    talkers: int = 1,
 ) -> Iterator[None]:
-    """Keeps clients running random jobs, and one asking for the status, each from changing places."""
+    """Keeps clients running random jobs, others talking to theirs, and one asking for the status, each from changing places."""
     stopping = threading.Event()
 
     def work(index: int) -> None:
@@ -146,9 +213,21 @@ def load(
             via = rng.choice([None, None, rng.choice(cluster.machines)])
             if index == 0:
                 cluster.status(via)
+            elif index > clients:
+                Client(cluster).talk(jobs.talk_job(rng), rng)
             else:
                 Client(cluster, via).run_somehow(draw(rng), rng, stopping)
 
+    def keep_talking(index: int) -> None:
+        try:
+            work(index)
+        except Exception:
+            cluster.record.expect("run.complete", False, traceback.format_exc())
+
+    # A job keeps its machines until it has had its messages, so these see it through, even after the load.
+    for index in range(talkers):
+        cluster.talkers.append(threading.Thread(target=keep_talking, args=[clients + 1 + index], daemon=True))
+        cluster.talkers[-1].start()
     with ThreadPoolExecutor(clients + 1) as pool:
         workers = [pool.submit(work, index) for index in range(clients + 1)]
         try:
@@ -157,6 +236,15 @@ def load(
             stopping.set()
     for worker in workers:
         worker.result()
+
+
+def let_jobs_end(cluster: Cluster) -> bool:
+    """Resumes those that are held. Gives whether every job has ended."""
+    status = cluster.status()
+    for report in status.get("jobs", []):
+        if report.get("held"):
+            Client(cluster).resume(report["id"])
+    return bool(status) and all(job["state"] in ENDED for job in cluster.latest["jobs"])
 
 
 def files_in_copy(path: str, text: str) -> dict[str, str] | None:
@@ -174,7 +262,9 @@ def take_stock(cluster: Cluster) -> None:
     client, record = Client(cluster), cluster.record
     cluster.heal()
     cluster.settle()
-    eventually(lambda: cluster.status() and all(job["state"] in ENDED for job in cluster.latest["jobs"]))
+    for talker in cluster.talkers:
+        talker.join()
+    eventually(lambda: let_jobs_end(cluster))
     cluster.settle()
     cluster.status(current=True)
     for report in json.loads(cluster.troth("jobs", "--json").stdout):
@@ -188,6 +278,10 @@ def take_stock(cluster: Cluster) -> None:
         copies = {copy["path"]: files_in_copy(copy["path"], text) for copy in report["result_copies"]}
         name = " ".join(report["command"][1:])
         record.add("last seen", job=name, state=report["state"], remarks=remarks(report), copies=copies)
+    for name, (job, confirmed) in cluster.talks.items():
+        record.expect("G9.kept", client.follow(job, name, 90), f"the files of {name} cannot be fetched")
+        for round_ in range(confirmed):
+            client.send(job, name, round_, is_other=round_ % 2 == 1, is_last_word=True, seconds=90)
 
     def leftovers() -> list[object]:
         places = [(machine.pids("node"), machine.files("checkpoints")) for machine in cluster.machines]

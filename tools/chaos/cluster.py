@@ -5,12 +5,14 @@ import filecmp
 import json
 import os
 import subprocess
+import threading
 import time
 from collections import defaultdict
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Callable
 
+from jobs import Job
 from machine import Machine, Site, shell
 from record import Json, Record
 
@@ -51,6 +53,8 @@ class Cluster:
         self.machines = [Machine(site, index, shape.disk_gib) for index in range(shape.machines)]
         self.latest: Json = {}  # the last status that came from a coordinator
         self.disturbed: set[Machine] = set()  # those whose network has a fault
+        self.talkers: list[threading.Thread] = []  # clients that may outlast their load
+        self.talks: dict[str, tuple[Job, int]] = {}  # by id, with the number of confirmed messages
         self.client_folder = site.scratch / "client"
         self.client_folder.mkdir()
         shell(site.troth, "credentials", self.client_folder / "credentials")
@@ -193,6 +197,8 @@ class Cluster:
         if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < min(len(up), 3):
             return f"only {up} are up, with the catalog on {status['catalog']['holders']}"
         for job in status["jobs"]:
+            if not job.get("mail_is_safe", True):
+                return f"a message or emitted file of job {job['id']} lacks a copy"
             key = {"done": "result_copies", "queued": "input_copies", "running": "input_copies"}.get(
                 job["state"]
             )

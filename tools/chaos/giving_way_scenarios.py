@@ -16,25 +16,29 @@ def strike_within(stage: Stage, seconds: float) -> None:
     stage.inject(stage.rng.choice(kills), stage.target())
 
 
+def drain_and_strike(stage: Stage) -> None:
+    leavers = stage.rng.sample(stage.machines, len(stage.machines) // stage.rng.choice([1, 2, 2, 3]))
+    keepers = {machine: machine.keeper for machine in leavers if machine.keeper}
+    stage.cluster.record.add("notice", machines=[machine.name for machine in leavers])
+    for keeper in keepers.values():
+        keeper.send_signal(signal.SIGTERM)
+    strike_within(stage, 4)
+    for machine in stage.machines:
+        if not machine.keeper:
+            stage.cluster.restart(machine)
+    stopped = eventually(lambda: all(keeper.poll() in (0, -signal.SIGKILL) for keeper in keepers.values()))
+    stage.expect("G6.advances", stopped, "a keeper did not stop cleanly after its notice")
+    for machine, keeper in keepers.items():
+        if machine.keeper is keeper:
+            machine.kill_keeper()
+
+
 @scenario(4, 5, 6)
 def play_notice(stage: Stage) -> None:
     """Some machines or all get SIGTERM, something is killed while they drain, and they return."""
     with load(stage.cluster, stage.seed, clients=1):
         name = stage.start(stage.job())
-        leavers = stage.rng.sample(stage.machines, len(stage.machines) // stage.rng.choice([1, 2, 2, 3]))
-        keepers = {machine: machine.keeper for machine in leavers if machine.keeper}
-        stage.cluster.record.add("notice", machines=[machine.name for machine in leavers])
-        for keeper in keepers.values():
-            keeper.send_signal(signal.SIGTERM)
-        strike_within(stage, 4)
-        for machine in stage.machines:
-            if not machine.keeper:
-                stage.cluster.restart(machine)
-        stopped = eventually(lambda: all(keeper.poll() in (0, -signal.SIGKILL) for keeper in keepers.values()))
-        stage.expect("G6.advances", stopped, "a keeper did not stop cleanly after its notice")
-        for machine, keeper in keepers.items():
-            if machine.keeper is keeper:
-                machine.kill_keeper()
+        drain_and_strike(stage)
         stage.cluster.heal()
     stage.finish(name)
 

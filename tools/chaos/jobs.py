@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import itertools
 import random
 import struct
 from dataclasses import dataclass
@@ -59,6 +60,11 @@ def random_job(rng: random.Random) -> Job:
         nap_ms=rng.randint(2, 12) if kind == "graph" else rng.randint(5, 30),
         input_bytes=rng.randint(1, 20000) if with_input else 0,
     )
+
+
+def talk_job(rng: random.Random) -> Job:
+    """A job that goes on only as it is sent its messages."""
+    return Job("talk", rng.getrandbits(48), rng.randint(2, 8), rng.randint(1, 4), rng.randint(0, 60))
 
 
 def bulky_job(rng: random.Random) -> Job:
@@ -158,7 +164,17 @@ def scan(job: Job) -> int:
     return functools.reduce(mix, sums, job.seed)
 
 
-EVALUATIONS = {"saga": saga, "hoard": hoard, "sharers": sharers, "in-place": in_place, "scan": scan}
+def talk_states(job: Job) -> list[int]:
+    """After each message."""
+    said = (mix(job.seed, round_) for round_ in range(job.rounds))
+    return list(itertools.accumulate(said, mix, initial=job.seed))[1:]
+
+
+def talk(job: Job) -> int:
+    return talk_states(job)[-1]
+
+
+EVALUATIONS = {"saga": saga, "hoard": hoard, "sharers": sharers, "in-place": in_place, "scan": scan, "talk": talk}
 
 
 @functools.cache
@@ -185,8 +201,24 @@ def result_files(job: Job) -> dict[str, str]:
         return {"payload": fingerprint(job.input_data())}
     if job.kind != "graph":
         return {}
-    words = [(digest(job) + i) & MASK for i in range(1 + digest(job) % 32768)]
-    return {"payload": fingerprint(struct.pack(f"<{len(words)}Q", *words))}
+    return {"payload": fingerprint(payload(digest(job)))}
+
+
+def payload(first: int) -> bytes:
+    words = [(first + i) & MASK for i in range(1 + first % 32768)]
+    return struct.pack(f"<{len(words)}Q", *words)
+
+
+def message(job: Job, round_: int) -> bytes:
+    return payload(mix(job.seed, round_))
+
+
+@functools.cache
+def emitted_files(job: Job) -> dict[str, str]:
+    """The fingerprint of each file that the job emits."""
+    states = enumerate(talk_states(job) if job.kind == "talk" else [])
+    return {f"told-{round_}-{column}": fingerprint(payload(mix(state, column)))
+            for round_, state in states for column in range(job.width)}
 
 
 def parse_reads(log: str) -> list[list[int]]:

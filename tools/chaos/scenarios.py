@@ -5,6 +5,7 @@ import damage_scenarios
 import giving_way_scenarios
 import group_scenarios
 import hermit_scenarios
+import mail_scenarios
 import majority_scenarios
 import mixed_scenarios
 import passing_scenarios
@@ -25,6 +26,7 @@ MODULES = (
     damage_scenarios,
     passing_scenarios,
     giving_way_scenarios,
+    mail_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario

@@ -17,6 +17,7 @@ CLOCK = Job("clock", 8, rounds=2, width=1)
 CRASH = Job("crash", 9)
 HLU = Job("hlu", 10)
 HERMITS = Job("hermits", 11, rounds=3, width=2)
+TALK = Job("talk", 12, rounds=2, width=2)
 FOLDERS = ["/m0/kept/node0", "/m1/kept/node0"]
 
 
@@ -39,8 +40,22 @@ def story(job, state, result=None, error=""):
         },
     ]
     if result:
-        events.append({"kind": "result", "job": name, "text": result, "files": files})
+        events.append({"kind": "result", "job": name, "text": result, "files": files | jobs.emitted_files(job)})
     return events + [{"kind": "file synced", "when": 4, "path": copy} for copy in copies]
+
+
+def talked():
+    name, files = " ".join(TALK.arguments()), jobs.emitted_files(TALK)
+    send = {"kind": "send", "job": name, "round": 0, "is_other": False, "is_last_word": False}
+    fetch = {"kind": "emitted", "job": name}
+    return [
+        {**send, "outcome": "no coordinator answers"},
+        {**send, "outcome": "kept"},
+        {**send, "outcome": "refused", "is_other": True},
+        {**send, "outcome": "kept", "is_last_word": True},
+        {**fetch, "files": {"told-0-1": files["told-0-1"]}, "announced": ["told-0-1"], "state": ""},
+        {**fetch, "files": dict(files), "announced": list(files), "state": "done"},
+    ]
 
 
 def lived(first_reading):
@@ -73,6 +88,8 @@ class CheckerTest(unittest.TestCase):
             *story(CLOCK, "done", "8 100,100 200,200"),
             *story(CRASH, "failed", error="the result of task always_crashes cannot be set"),
             *story(HLU, "done", "abc"),
+            *story(TALK, "done", str(jobs.digest(TALK))),
+            *talked(),
             *({"kind": "folder synced", "when": 5, "path": folder} for folder in FOLDERS),
             {"kind": "finished"},
         ]
@@ -223,6 +240,26 @@ class CheckerTest(unittest.TestCase):
     def test_a_cancellation_that_nobody_asked_for(self):
         self.change("report", CRASH, state="cancelled")
         self.assert_broken("cancel")
+
+    def test_a_message_with_two_values(self):
+        self.find("send", TALK)[2]["outcome"] = "kept"
+        self.assert_broken("G9.message")
+
+    def test_a_confirmed_message_is_forgotten(self):
+        self.find("send", TALK)[3]["outcome"] = "late"
+        self.assert_broken("G9.message")
+
+    def test_an_emitted_file_changes(self):
+        self.find("emitted", TALK)[0]["files"]["told-0-1"] = "other"
+        self.assert_broken("G9.file")
+
+    def test_an_emitted_file_comes_twice(self):
+        self.find("emitted", TALK)[1]["announced"].append("told-0-1")
+        self.assert_broken("G9.file")
+
+    def test_a_cancel_takes_an_emitted_file(self):
+        self.find("emitted", TALK)[1].update(state="cancelled", files={})
+        self.assert_broken("G9.kept")
 
     def test_a_scenario_objects(self):
         self.events.append(

@@ -63,6 +63,8 @@ troth::task<troth::report> sharers(Shape shape);
 troth::task<troth::report> in_place(Shape shape);
 // Reads `input` in `rounds` parts, and returns them as the pieces of a file.
 troth::task<troth::report> scan(Shape shape, std::string input);
+// Answers each of `rounds` messages with `width` emitted files, from groups if the seed is even.
+troth::future<troth::report> talk(Shape shape);
 
 // These must fail, after `rounds` naps.
 troth::task<troth::report> crash(Shape shape);
