@@ -204,7 +204,7 @@ def load(
     cluster: Cluster, seed: int, clients: int = 3, draw: Callable[[random.Random], Job] = jobs.random_job,
     talkers: int = 1,
 ) -> Iterator[None]:
-    """Keeps clients running random jobs, others talking to theirs, and one asking for the status, each from changing places."""
+    """Keeps clients running random jobs, others talking to theirs, and one asking for the status."""
     stopping = threading.Event()
 
     def work(index: int) -> None:

@@ -17,6 +17,7 @@ chaos_test(chaos_groups groups_briefly:1-2)
 chaos_test(chaos_hermits hermits_keep_work hermits_briefly:1-2)
 
 chaos_test(chaos_giving_way notice hold preemption)
+chaos_test(chaos_mail talks_briefly)
 
 chaos_test(chaos_damage garbled:2 input_decays program_decays checkpoints_decay second_cluster
            read_only_disk hung_disk:2 away_when_full lost_when_half_full long_coroutine bulky_storm)

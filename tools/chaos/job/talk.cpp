@@ -18,7 +18,8 @@ troth::future<troth::report> hear(Shape shape, Word round, Word state, const tro
   state = mix(state, read_payload(message));
   for (Word column = 0; column < shape.width; ++column) {
     const troth::hints group{.team = troth::part(column, shape.width), .group = true};
-    troth::spawn<tell>(shape.seed % 2 == 0 ? group : somewhere(mix(round, column)), shape, round, column, state);
+    troth::spawn<tell>(shape.seed % 2 == 0 ? group : somewhere(mix(round, column)), shape, round, column,
+                       state);
   }
   if (++round == shape.rounds) return troth::ready(troth::report{std::to_string(state), {}});
   return troth::spawn<hear>(somewhere(state), shape, round, state, troth::receive<Word>(said(round)));
