@@ -9,9 +9,9 @@ using keeper::now;
 
 namespace {
 
-void put_letter(keeper::Connection& receiver, const keeper::Blob& blob, const std::string& line,
-                std::string_view bytes) {
-  receiver.call("put", {{"blob", blob}});
+void put_letter(keeper::Connection& receiver, const std::string& job, const keeper::Blob& blob,
+                const std::string& line, std::string_view bytes) {
+  receiver.call("put", {{"blob", blob}, {"job", job}});
   receiver.set_timeout(keeper::usual_timeout);
   receiver.send_bytes(line);
   receiver.send_bytes(bytes);
@@ -64,7 +64,7 @@ void Correspondent::send(const Addressee& job, const std::string& name, std::str
     if (answer.contains("missing")) {
       if (!hindrance.empty()) std::this_thread::sleep_for(200ms);
       try {
-        put_letter(client_.connection(), checksum.blob(), line, bytes);
+        put_letter(client_.connection(), job.id, checksum.blob(), line, bytes);
         request["from"] = answer["missing"];
       } catch (const keeper::NetworkError& error) {
         client_.try_another();

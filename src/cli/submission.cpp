@@ -11,8 +11,10 @@
 #include "cli/emitted_files.hpp"
 #include "cli/environment_choice.hpp"
 #include "cli/holders.hpp"
+#include "cli/launch/job_folder.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
+#include "cli/placed_inputs.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
 #include "folder/identity.hpp"
@@ -109,9 +111,12 @@ bool copies_share_file_system(const Json& copies) {
   return devices.size() == 1 && files.size() == copies.size();
 }
 
-void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) {
+// Returns what the next "submit" should repeat.
+Json upload(keeper::Connection& receiver, const Parcel& parcel, const std::string& hash) {
+  const fs::path& file = parcel.files.at(hash);
+  const keeper::Blob blob{hash, fs::file_size(file)};
   receiver.set_timeout(keeper::bulk_timeout);
-  receiver.call("put", {{"blob", blob}});
+  receiver.call("put", {{"blob", blob}, {"job", parcel.submission.id}});
   std::uint64_t left = blob.bytes;
   keeper::read_chunks(file, [&](std::string_view bytes) {
     check_interrupt();
@@ -120,8 +125,9 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
     left -= bytes.size();
   });
   if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
-  (void)receiver.reply();
+  Json answer = receiver.reply();
   receiver.set_timeout(2s);
+  return answer;
 }
 
 // For when the coordinator has no room. Returns the machine that took the files, or null if one that may
@@ -134,7 +140,7 @@ Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& r
     try {
       keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
       const Json boot = receiver.call("ping").at("boot");
-      for (const auto& [hash, file] : parcel.files) upload(receiver, file, {hash, fs::file_size(file)});
+      for (const auto& [hash, file] : parcel.files) upload(receiver, parcel, hash);
       return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
     } catch (const keeper::NetworkError&) {
       all_refuse = false;
@@ -224,10 +230,19 @@ Parcel wrap(const JobOptions& options) {
   submission.program = add(program);
   submission.origins = keeper::origins_here(program);
 
-  Names inputs = inputs_among(options.command);
-  inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());
+  if (!options.out.empty()) {
+    require_writable(options.out);
+    submission.out = fs::absolute(options.out);
+  }
+  Names inputs = options.inputs;
+  submission.sources = take_sources(inputs);
+  submission.shared_inputs = shared_files(options.shared_inputs);
+  for (const std::string& name : submission.shared_inputs)
+    submission.inputs[name] = add(parcel.copies.emplace_back(pin_shared_file(name))->path());
+  std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
   for (const NamedInput& input : options.named_inputs) inputs.push_back(input.path);
   for (const std::string& input : inputs) {
+    if (submission.sources.contains(input) || submission.inputs.contains(input)) continue;
     if (!fs::is_regular_file(input))
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
     if (fs::file_size(input) > max_input_bytes)
@@ -257,6 +272,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
+  for (const auto& [name, source] : submission.sources)
+    request["source_receipts"][source.job] = read_receipt(client.dir(), source.job);
   Json holder;             // of the files, if that is not the coordinator
   bool may_exist = false;  // the cluster may have taken the job
   for (Instant deadline = now() + patience;;) {
@@ -282,7 +299,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
     } else if (answer.contains("missing")) {
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
-          upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
+          request.update(upload(client.connection(), parcel, hash));
         }
         deadline += now() - began;
       } catch (const keeper::NetworkError&) {

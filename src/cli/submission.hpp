@@ -17,6 +17,8 @@ struct NamedInput {
 struct JobOptions {
   Names command;
   Names inputs;
+  Names shared_inputs;
+  fs::path out;  // for the machines to write to
   std::vector<NamedInput> named_inputs;
   Names environment;  // NAME=VALUE or NAME
   Names keeper_variables;

@@ -11,6 +11,7 @@
 
 #include "base/whole_file.hpp"
 #include "control/records.hpp"
+#include "launch/extent.hpp"
 
 namespace troth::keeper {
 
@@ -41,6 +42,18 @@ class Descriptor {
 
 using Sink = std::function<void(std::string_view)>;
 
+// Plain structs, as they are stored and sent.
+template <class Row>
+[[nodiscard]] std::string_view table_of(std::span<const Row> rows) {
+  return {reinterpret_cast<const char*>(rows.data()), rows.size_bytes()};
+}
+template <class Row>
+[[nodiscard]] std::vector<Row> rows_of(std::string_view table) {
+  std::vector<Row> rows(table.size() / sizeof(Row));
+  table.copy(reinterpret_cast<char*>(rows.data()), rows.size() * sizeof(Row));
+  return rows;
+}
+
 // XXH3, 128 bits. It guards against accidents; whoever may send a file is trusted already.
 class Checksum {
  public:
@@ -53,6 +66,7 @@ class Checksum {
 
   void add(std::string_view bytes);
   [[nodiscard]] Blob blob() const;
+  [[nodiscard]] std::uint64_t bytes() const;
 
  private:
   struct State;
@@ -70,6 +84,8 @@ class Draft {
   Draft& operator=(Draft&&) = delete;
 
   void append(std::string_view bytes);
+  // For a file that is to be synced: what is appended from now on starts on its way to the disk.
+  void expect_sync() { expects_sync_ = true; }
   [[nodiscard]] Blob blob() const { return checksum_.blob(); }
   [[nodiscard]] const fs::path& path() const { return path_; }
   // Gives the file the mode that any new file of this user's has.
@@ -82,6 +98,7 @@ class Draft {
   fs::path path_;
   Descriptor file_;
   Checksum checksum_;
+  bool expects_sync_ = false;
 };
 
 void read_chunks(const fs::path& path, const Sink& sink);
@@ -89,6 +106,16 @@ void read_open_file(const Descriptor& file, const fs::path& path, const Sink& si
 // The same, but gives the disk back the room of what it has read, where the file system can.
 void consume_chunks(const fs::path& path, const Sink& sink);
 [[nodiscard]] Blob identify(const fs::path& path);
+struct Survey {
+  Blob blob;
+  launch::InputChecksums checksums;
+};
+[[nodiscard]] Survey survey(const fs::path& path);
+// The bytes of those extents of the file, one after another. None unless all pass their checksums.
+[[nodiscard]] std::optional<std::string> read_extents(const fs::path& path,
+                                                      std::span<const launch::Extent> extents);
+// So that the next reading comes from the disk. The page cache would hide what has happened there.
+void evict(const fs::path& path);
 // None after any error.
 [[nodiscard]] std::optional<std::string> read_text(const fs::path& path);
 

@@ -25,6 +25,9 @@
 
 namespace troth::keeper {
 
+// From this size on, it pays to make the second copy of a file while the first is still being written.
+inline constexpr std::uint64_t least_overlapped_bytes = std::uint64_t{16} << 20;
+
 // No machine that answered has the blob.
 class NoCopy : public std::runtime_error {
  public:
@@ -76,6 +79,13 @@ class BlobStore {
   void require_inodes() const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
   void serve(Connection& client, const Json& request);
+  // Gives `sink` a copy that find() has named, and returns whether that was still sound.
+  bool read_checking(const Descriptor& file, const fs::path& path, const Blob& blob, const Sink& sink);
+  // Throws NoCopy if no copy here is sound.
+  [[nodiscard]] launch::InputChecksums checksums_of(const Blob& blob);
+  // As keeper::read_extents(), from any copy here. One that fails is checked at the next scrub.
+  [[nodiscard]] std::optional<std::string> read_extents(const std::string& job, const Blob& blob,
+                                                        std::span<const launch::Extent> extents);
 
   // Makes one durable copy for `node` of this machine, and returns its path.
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
@@ -99,6 +109,7 @@ class BlobStore {
   struct Verified {
     std::string hash;
     Instant at;
+    std::optional<launch::InputChecksums> checksums{};  // if it was read for that
   };
 
   struct Search {
@@ -110,7 +121,7 @@ class BlobStore {
     }
   };
 
-  // A blob that is being fetched. Guarded by mutex_, except for `file` and `source`.
+  // A blob that is being fetched or uploaded. Guarded by mutex_, except for `file` and `source`.
   struct Arrival {
     Descriptor file;
     std::string source;
@@ -144,6 +155,9 @@ class BlobStore {
   [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected,
                                 const std::atomic<bool>& over);
   Blob admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected);
+  // Appends to `draft`. For as long as it lasts, the bytes are passed on to those who expect the blob.
+  [[nodiscard]] Sink arrive(Draft& draft, const Blob& blob, const std::string& source,
+                            std::function<bool()> is_over);
   Blob admit(Draft& draft);
   [[nodiscard]] std::vector<Cached> idle_files();  // the latest used first
   void drop_if_idle_for(const Cached& file, Duration time);

@@ -232,7 +232,9 @@ void BlobReplicator::advance() {
   try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
   try_->rereads = must_reread_;
   try_->marks = !charge_.recorded;
-  try_->is_new = charge_.is_result ? charge_.recorded && charge_.copies.empty() : !charge_.recorded;
+  try_->keeps_together = charge_.recorded
+                             ? charge_.is_result && charge_.copies.empty()
+                             : !charge_.is_result || charge_.blobs.front().bytes >= least_overlapped_bytes;
   tried_version_ = leadership_.roster.version();
   const auto doubt_sources = lifetime_.bind([this, having] {
     for (const std::string& name : having) leadership_.roster.examine(name);
@@ -245,9 +247,9 @@ void BlobReplicator::advance() {
   });
 }
 
-// A new job's files, and new letters, can go to the first two candidates at once.
+// A new job's files, new letters and a large result can go to the first two candidates at once.
 bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress, std::size_t wanted) {
-  if (!progress.is_new || wanted < 2 || progress.candidates.size() < 2) return false;
+  if (!progress.keeps_together || wanted < 2 || progress.candidates.size() < 2) return false;
   try {
     return !progress.disks ||
            !progress.disks->share(caller, progress.candidates[0].member, progress.candidates[1].member);

@@ -82,7 +82,7 @@ class BlobReplicator {
     bool asks_all = false;             // that are up
     bool rereads = false;
     bool marks = false;
-    bool is_new = false;
+    bool keeps_together = false;
     std::atomic<std::size_t> asking = 0;
     std::atomic<bool> abandoned = false;
     Instant began = now();
