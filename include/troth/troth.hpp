@@ -3,11 +3,13 @@
 
 #include "troth/buffer.hpp"
 #include "troth/error.hpp"
+#include "troth/first_of.hpp"
 #include "troth/future.hpp"
 #include "troth/hints.hpp"
 #include "troth/job.hpp"
 #include "troth/loops.hpp"
 #include "troth/mail.hpp"
+#include "troth/memo.hpp"
 #include "troth/prefetch.hpp"
 #include "troth/processor.hpp"
 #include "troth/promise.hpp"

@@ -39,15 +39,14 @@ void prune(const fs::path& path, const std::set<fs::path>& spared) {
   ::rmdir(path.c_str());  // the spared files may be another host's
 }
 
-// A result or an emitted file begins with its header, which a program does not. Throws if the file cannot be
+// A result or an annex begins with its header, which a program does not. Throws if the file cannot be
 // read.
 bool may_be_result(const fs::path& file) {
   constexpr std::string_view header = R"({"files":[)";
-  const std::string emitted = fmt::format("{}{}", launch::annex_start, keeper::emitted_annex);
-  std::string start(emitted.size(), '\0');
+  std::string start(header.size(), '\0');
   if (::read(keeper::Descriptor(file, O_RDONLY).get(), start.data(), start.size()) < 0)
     keeper::throw_errno("cannot read " + file.string());
-  return start.starts_with(header) || start == emitted;
+  return start == header || start == launch::annex_start;
 }
 
 bool is_held_by(const fs::path& keeper_folder, int leash) {

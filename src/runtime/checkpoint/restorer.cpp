@@ -37,6 +37,8 @@ void Restorer::start(std::vector<PartToLoad> parts, std::function<void()> then) 
   waves_.on(Inquiry::settle, {.begin = [this](const Words&) {
               messenger_.flush();
               claims_.settle();
+              list_entries(loader_.loaded().tasks);
+              list_entries(loader_.loaded().spread_tasks);
             }});
   waves_.on(Inquiry::begin, {.begin = [this](const Words&) {
               messenger_.flush();
@@ -121,10 +123,20 @@ void Restorer::begin_everywhere() {
   });
 }
 
+// Before any domain begins, or an ask could come too soon to find its entry.
+void Restorer::list_entries(std::span<Task* const> tasks) {
+  for (const Task* const task : tasks) {
+    if (task->spec.duty() != Duty::entry) continue;
+    Parcel& entry = *task->arguments;
+    if (is_cold(entry) && BlockStore(context_).pin(entry)) context_.release(entry);
+    domain_.memos.add(context_, entry);
+  }
+}
+
 void Restorer::begin() {
   claims_.end();
   // Or new tasks would be given ranks, and wait behind these whatever their priorities.
-  const auto has_priority = [](const Task* task) { return task->spec.has_given_priority(); };
+  const auto has_priority = [](const Task* task) { return task->spec.shows_priorities(); };
   if (std::ranges::any_of(loader_.loaded().tasks, has_priority) ||
       std::ranges::any_of(loader_.loaded().spread_tasks, has_priority))
     domain_.peer_loads.note_priority();
@@ -153,6 +165,8 @@ void Restorer::submit(Task& task) {
     if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
   }
   warm_or_keep_here(context_, task);
+  if (task.spec.duty() == Duty::entry && task.start_domain != domain_.index)
+    domain_.memos.remove(context_, *task.arguments);
   context_.submit(task, domain_.cut.epoch.load());
 }
 

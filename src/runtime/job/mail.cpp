@@ -32,7 +32,9 @@ bool Mail::drop_unwanted(bool all) {
   std::vector<Task*> unwanted;
   for (const auto& [serial, task] : unsent_) {
     const Cell& message = *task->result;
-    if (all || (!message.away && (message.references.load() & ~linked_bit) == 1)) unwanted.push_back(task);
+    if (all || task->is_in_dropped_scope() ||
+        (!message.away && (message.references.load() & ~linked_bit) == 1))
+      unwanted.push_back(task);
   }
   for (Task* const task : unwanted) ready(std::exchange(task->letter, unwanted_letter));
   return !unwanted.empty();

@@ -22,7 +22,7 @@ class Mail {
 
   [[nodiscard]] bool is_under_way() const { return !asked_.empty() || outbox_.has_tasks.load(); }
   [[nodiscard]] std::size_t unsent_messages() const { return unsent_.size(); }
-  // Ends the wait for those that nobody has a future of, or for `all`, and returns whether there were any.
+  // Ends the wait for those that nobody can read, or for `all`, and returns whether there were any.
   // Requires: a quiet job.
   bool drop_unwanted(bool all);
 

@@ -54,6 +54,7 @@ class Supervisor {
 
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
+  Sweeper& sweeper() { return sweeper_; }
   Groups& groups() { return groups_; }
   Mail& mail() { return mail_; }
   [[nodiscard]] Instant next_deadline() const {
@@ -72,6 +73,7 @@ class Supervisor {
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
   void await_messages(const Answer& quiet);
+  void report_deadlock(std::uint64_t stuck);
   void start_writing();
   void drop_result();
   void finish(const UnreadErrors& unread);
@@ -88,6 +90,7 @@ class Supervisor {
   StallBreaker stall_breaker_;
   ResultWriter writer_;
   ErrorRounds error_rounds_;
+  Sweeper sweeper_{context_};
   Groups groups_{context_, host_};
   GroupEnding ending_{context_, host_};
   Mail mail_{context_, host_};

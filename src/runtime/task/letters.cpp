@@ -31,7 +31,8 @@ Cell* spawn_letter(std::uint32_t kind, const std::string& name, ElementBytes ele
     ThreadContext::retain(*input);
     arguments.handles()[0] = {input, Role::input};
   }
-  return detail::spawn(kind, &arguments, nullptr, where);
+  constexpr hints prompt{.manner = detail::Manner::prompt};
+  return detail::spawn(kind, &arguments, &prompt, where);
 }
 
 Bytes emitted_bytes(Parcel& buffer) { return {buffer.buffers()[0].data, buffer.buffers()[0].size}; }
@@ -148,6 +149,9 @@ namespace troth::detail {
 
 Cell* emit_buffer(const std::string& name, Cell* contents, SourceLine where) {
   if (contents == nullptr) throw error("an empty future cannot be emitted");
+  const runtime::Worker* const worker = runtime::Worker::current();
+  if (worker != nullptr && (worker->running()->spec.flags & runtime::TaskSpec::unsure) != 0)
+    throw error("a droppable task, or a memo's, cannot emit; return the value to a task that does");
   return runtime::spawn_letter(runtime::emit_kind, name, 1, contents, where);
 }
 

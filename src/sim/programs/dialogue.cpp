@@ -59,11 +59,14 @@ task<Count> confirm(std::string name, future<void> emitted) {
   co_return 1;
 }
 
+future<std::string> hear_in_vain() { return spawn<reversed>(receive("never sent")); }
+
 future<Count> answer(const Talk& talk, Count turn, const future<buffer<char>>& message) {
   const std::string name = talk.name(turn);
   const future<std::string> reply = spawn<reversed>({.place = on_machine(talk.id + turn)}, message);
   if (turn == 2) emit(name, reply);
   if (turn == 1) (void)receive("never sent");
+  if (turn == 3) (void)spawn<hear_in_vain>({.place = on_machine(talk.id), .droppable = true});
   return spawn<confirm>(name, emit(name, reply));
 }
 
@@ -75,10 +78,11 @@ future<Count> hear_and_answer(const Talk& talk, Count turn) {
 
 future<buffer<char>> hear(const std::string& name) { return receive(name); }
 
-future<Count> go_on(const Talk& talk, Count turn, Count /*last*/) {
+future<Count> go_on(const memo& table, const Talk& talk, Count turn, Count /*last*/) {
   if (turn == talk.turns) return ready(turn);
-  const auto message = spawn<hear>({.place = on_machine(turn + 1)}, talk.name(turn));
-  return spawn<go_on>({.place = on_machine(turn)}, talk, turn + 1, answer(talk, turn, message));
+  const auto message = turn % 2 == 0 ? table.spawn<hear>(talk.name(turn))
+                                     : spawn<hear>({.place = on_machine(turn + 1)}, talk.name(turn));
+  return spawn<go_on>({.place = on_machine(turn)}, table, talk, turn + 1, answer(talk, turn, message));
 }
 
 task<Count> converse(Talk talk) {
@@ -95,7 +99,7 @@ Count sum(const std::vector<Count>& counts) { return std::reduce(counts.begin(),
 future<Count> root(const std::vector<std::string>& arguments) {
   std::vector<future<Count>> turns;
   for (const Talk& talk : talks_of(std::stoull(arguments.at(0)))) {
-    if (talk.style == Style::tail_calls) turns.push_back(spawn<go_on>(talk, Count{0}, Count{0}));
+    if (talk.style == Style::tail_calls) turns.push_back(spawn<go_on>(memo(), talk, Count{0}, Count{0}));
     if (talk.style == Style::coroutine)
       turns.push_back(spawn<converse>({.place = on_machine(talk.id)}, talk));
     for (Count turn = 0; talk.style >= Style::ahead && turn < talk.turns; ++turn) {

@@ -4,6 +4,7 @@
 //        pen_pal sweep COUNT BAD GATE  groups emit out-K, but BAD throws; the last waits until GATE exists
 //        pen_pal chorus COUNT      groups emit in-K as out-K
 //        pen_pal write NAME TEXT...  emits each pair; the result has the file "result"
+//        pen_pal maybe             a droppable task emits
 //        pen_pal sum               adds the doubles of the message "terms"
 #include <filesystem>
 #include <numeric>
@@ -79,6 +80,8 @@ troth::future<troth::report> root(const std::vector<std::string>& words) {
   if (mode == "echo") return troth::spawn<echo>(Count{0}, troth::receive(in(0)));
   if (mode == "sum") return troth::spawn<sum>(troth::receive<double>("terms"));
   if (mode == "sweep" || mode == "chorus") return in_groups(words);
+  if (mode == "maybe")
+    return troth::spawn<after_all>(std::vector{troth::spawn<repeat>({.droppable = true}, Count{0})});
   if (mode == "write") {
     for (std::size_t next = 1; next < words.size(); next += 2) troth::emit(words[next], words.at(next + 1));
     return troth::ready(troth::report{"written", {{"result", Bytes()}}});

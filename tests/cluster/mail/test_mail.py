@@ -107,6 +107,7 @@ class DirectTest(MailCase):
         self.assert_fails("name the folder of its messages with TROTH_MESSAGES", "echo")
         (self.scratch / "terms").write_bytes(bytes(12))
         self.assert_fails("'terms' has 12 bytes, which are no whole number", "sum", TROTH_MESSAGES=self.scratch)
+        self.assert_fails("a droppable task, or a memo's, cannot emit", "maybe", TROTH_MESSAGES=self.scratch)
         self.assert_fails("'../up' needs a plain name", "write", "../up", "text")
         self.assert_fails("over the limit of 255 bytes", "write", "n" * 256, "text")
         self.assert_fails("'twice' has other bytes already", "write", "twice", "one", "twice", "two")
