@@ -11,7 +11,7 @@
 //   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
 //                `pauses` says that it knows `pause`, and `places_inputs` that it knows placed_inputs.hpp.
 //   progress     {tasks, waiting, ready, memory_bytes, cold_bytes, network_bytes, work_seconds, fraction,
-//                 note, nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
+//                 parts, note, nodes, hot}  `fraction`, or -1, and `parts`: see troth::progress. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
 //                something for `status` to show, such as why checkpoints are held up.
 //                nodes: [{node, workers, tasks, ready, busy}], where `busy` is the share, from 0 to 1, of its
@@ -85,6 +85,7 @@
 
 #include "launch/copies.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/part_progress.hpp"
 #include "launch/placed_inputs.hpp"
 
 namespace troth::launch {

@@ -30,6 +30,9 @@ struct TaskSpec {
   // Its arguments end with what an earlier run did; see task/saved_segment.hpp.
   static constexpr std::uint16_t begun = 128;
   static constexpr std::uint16_t group = 256;  // see job/groups.hpp
+  // With `group`, these are hints::may_group.
+  static constexpr std::uint16_t leads = 512;
+  static constexpr std::uint16_t follows = 1024;
   static constexpr std::uint16_t first_duty = 16;
   static constexpr std::uint16_t duties = 7 * first_duty;
   static constexpr std::uint16_t unranked = 0x1000;  // its job gives priorities, so a 0 is one of those
