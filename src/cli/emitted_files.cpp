@@ -10,18 +10,6 @@ namespace troth::cli {
 
 namespace {
 
-// Returns where the file is. If one that `is_spared` has its name and other bytes, that is under a spare
-// name.
-fs::path put_in_place(keeper::Draft& draft, const fs::path& wanted, bool is_spared) {
-  if (is_spared && keeper::has_content(wanted, draft.blob())) return wanted;
-  std::set<fs::path> taken;
-  fs::path target = is_spared ? launch::spare_name(wanted, taken) : wanted;
-  OpenFile(draft.path(), O_RDONLY).sync();
-  draft.publish(target);
-  sync_name(target);
-  return target;
-}
-
 // By name, the copies of the files that were emitted by a job that has not been deleted.
 std::map<std::string, std::vector<fs::path>> stored_copies(const std::vector<fs::path>& keepers,
                                                            Addressee& job) {
@@ -106,8 +94,7 @@ void require_distinct_names(Client& client, const Json& job, const std::vector<f
   for (const fs::path& file : result_files) {
     const Json request{{"name", file.filename()}, {"at_once", true}};
     if (mail.look({job.at("id"), job.at("life")}, request).at("letters").empty()) continue;
-    throw std::runtime_error(fmt::format(
-        "the result's file {} has the name of an emitted file, and has taken its place", file.string()));
+    throw std::runtime_error(launch::shared_name_error(file.filename().string()));
   }
 }
 

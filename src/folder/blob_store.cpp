@@ -22,6 +22,9 @@ constexpr Duration recheck_period = 6h;
 constexpr Duration least_doubt_period = 2s;
 constexpr Duration least_idle_time = 2s;
 constexpr Duration longest_upload = 7 * 24h;
+constexpr std::ptrdiff_t files_scrubbed_at_once = 1000;
+constexpr Duration scrub_period_each_file = 200us;  // beyond those, so as to take a few percent of a core
+constexpr std::size_t hash_digits = 32;
 constexpr std::size_t passed_chunk_bytes = std::size_t{256} << 10;
 
 class DamagedCopy : public Refusal {
@@ -44,7 +47,7 @@ bool hard_link(const fs::path& file, const fs::path& name) {
 }
 
 bool is_hash(const std::string& name) {
-  return name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return name.size() == hash_digits && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
 
 std::string hash_of_kept(const fs::path& path) {
@@ -181,12 +184,19 @@ bool BlobStore::condemn(const fs::path& path) {
   return true;
 }
 
+bool BlobStore::ByHash::operator()(std::string_view left, std::string_view right) const {
+  const auto key = [](std::string_view path) {
+    return std::tuple(path.substr(path.size() - std::min(path.size(), hash_digits)), path.size(), path);
+  };
+  return key(left) < key(right);
+}
+
 std::vector<fs::path> BlobStore::copies_of(const Blob& blob) {
   std::vector<fs::path> paths{cache_ / plain_name(blob.hash)};
   const std::lock_guard lock(mutex_);
-  for (const auto& [path, stamp] : stamps_) {
-    if (path.ends_with(blob.hash)) paths.emplace_back(path);
-  }
+  for (auto kept = stamps_.lower_bound(blob.hash); kept != stamps_.end() && kept->first.ends_with(blob.hash);
+       ++kept)
+    paths.emplace_back(kept->first);
   return paths;
 }
 
@@ -604,7 +614,9 @@ void BlobStore::drop_cached(const Blob& blob) {
 void BlobStore::scrub(const std::set<std::string>& in_use) {
   caller_.prune();
   std::unique_lock lock(mutex_);
-  const std::map<std::string, Stamp> kept = stamps_;
+  const auto kept = now() < next_scrub_ ? decltype(stamps_)() : stamps_;
+  if (!kept.empty())
+    next_scrub_ = now() + scrub_period_each_file * (std::ssize(kept) - files_scrubbed_at_once);
   in_use_ = in_use;
   in_use_at_ = now();
   lock.unlock();

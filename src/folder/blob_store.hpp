@@ -130,6 +130,11 @@ class BlobStore {
     bool over = false;
   };
 
+  // Keeps the paths of one blob together, just after its bare hash. A job may have very many files.
+  struct ByHash {
+    bool operator()(std::string_view left, std::string_view right) const;
+  };
+
   struct Cached {
     Instant used;
     std::uint64_t bytes;
@@ -175,13 +180,14 @@ class BlobStore {
   std::mutex admitting_;  // held while a file takes its name in the cache
   std::mutex mutex_;
   std::condition_variable arrived_;
-  std::map<std::string, Stamp> stamps_;       // every kept file; zero until this process has synced it
-  std::map<Fingerprint, Verified> verified_;  // so the hard links of many jobs share one entry
-  std::map<fs::path, Instant> doubted_;       // kept files, and when to read each again
-  std::set<fs::path> unsynced_;               // kept files whose sync failed
+  std::map<std::string, Stamp, ByHash> stamps_;  // every kept file; zero until this process has synced it
+  std::map<Fingerprint, Verified> verified_;     // so the hard links of many jobs share one entry
+  std::map<fs::path, Instant> doubted_;          // kept files, and when to read each again
+  std::set<fs::path> unsynced_;                  // kept files whose sync failed
   std::map<std::string, Instant> last_used_;
   std::optional<std::set<std::string>> in_use_;  // as of the last scrub
   Instant in_use_at_;
+  Instant next_scrub_;              // of the kept files
   std::set<std::string> results_;   // in the cache, which may have the only copy
   std::set<std::string> uploaded_;  // and not yet wanted by a job
   unsigned uploads_ = 0;            // under way

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "folder/letter.hpp"
 #include "folder/result_file.hpp"
+#include "launch/mail.hpp"
+#include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
@@ -52,6 +55,19 @@ void fill_from_holders(Machine& machine, const Json& request, const std::vector<
   }
 }
 
+void write_emitted(const Caller& caller, const Letter& file, const fs::path& drafts, Unpacked& result) {
+  std::optional<Draft> draft;
+  if (!read_letter(caller, file, [&] { return std::bind_front(&Draft::append, &draft.emplace(drafts)); }))
+    throw std::runtime_error("no machine gave " + launch::describe_letter(true, file.name));
+  const fs::path wanted = drafts.parent_path() / plain_name(file.name);
+  if (std::ranges::count(result.files, wanted) > 0) {
+    result.spared.push_back(launch::shared_name_error(file.name));
+  } else if (const fs::path target = put_in_place(*draft, wanted, result.inputs.contains(wanted));
+             target != wanted) {
+    result.spared.push_back(launch::spared_message(wanted, target));
+  }
+}
+
 }  // namespace
 
 Json write_out(Machine& machine, const Json& request) {
@@ -63,9 +79,10 @@ Json write_out(Machine& machine, const Json& request) {
     fs::create_directory(drafts);
     ResultReader reader(folder, drafts);
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
-    const Unpacked result =
+    Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
     for (const fs::path& file : result.files) OpenFile(file, O_RDONLY).sync();
+    for (const Json& file : request.at("emitted")) write_emitted(machine.caller, file, drafts, result);
     sync_name(drafts);
     return {{"written", true}, {"error", result.spared.empty() ? "" : result.spared.front()}};
   } catch (const std::exception& error) {

@@ -43,7 +43,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MailRequest, serial, emits, name)
 // Why there can be no such letter, or "".
 [[nodiscard]] inline std::string letter_problem(bool is_emitted, const std::string& name,
                                                 std::uint64_t bytes = 0) {
-  const std::string letter = describe_letter(is_emitted, name.substr(0, std::min<std::size_t>(name.find('\0'), NAME_MAX)));
+  const std::string letter =
+      describe_letter(is_emitted, name.substr(0, std::min<std::size_t>(name.find('\0'), NAME_MAX)));
   const auto is_barred = [](unsigned char each) { return each < ' ' || each == '/'; };
   if (name.size() > NAME_MAX)
     return fmt::format("the name of {} is over the limit of {} bytes", letter, NAME_MAX);
@@ -52,6 +53,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MailRequest, serial, emits, name)
   if (bytes > max_letter_bytes)
     return fmt::format("{} has {} bytes, which is over the limit of 1 GiB; split it", letter, bytes);
   return "";
+}
+
+[[nodiscard]] inline std::string shared_name_error(std::string_view name) {
+  return fmt::format("the result's file '{}' has the name of an emitted file", name);
 }
 
 [[nodiscard]] inline std::string second_value_error(bool is_emitted, std::string_view name) {

@@ -9,7 +9,7 @@ constexpr std::chrono::milliseconds delivery_pause{500};
 
 }  // namespace
 
-Json Delivery::advance(const JobRecord& record, KeptFiles& result) {
+Json Delivery::advance(const JobRecord& record, KeptFiles& result, Mailbox& mail) {
   if (!outcome_.is_null() || now() < next_try_) return outcome_;
   next_try_ = Instant::max();
   const auto address_of = [this](const Copy& copy) {
@@ -21,6 +21,8 @@ Json Delivery::advance(const JobRecord& record, KeptFiles& result) {
     const std::string& hash = segment.blobs.front().hash;
     for (const Copy& copy : result.at(hash).copies()) request["holders"][hash].push_back(address_of(copy));
   }
+  for (Json& emitted = request["emitted"] = Json::array(); emitted.size() < mail.count(true);)
+    std::ranges::copy(mail.after(true, emitted.size()), std::back_inserter(emitted));
   const std::vector<Copy>& heads = result.at(record.result.hash).copies();
   const Copy& head = heads.at(tries_++ % heads.size());
   // A machine that is lost meanwhile gives no answer, and that does not count.

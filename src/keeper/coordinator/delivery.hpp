@@ -2,7 +2,7 @@
 // the loop's thread only.
 #pragma once
 
-#include "keeper/coordinator/kept_files.hpp"
+#include "keeper/coordinator/mailbox.hpp"
 
 namespace troth::keeper {
 
@@ -12,7 +12,7 @@ class Delivery {
 
   // Tries, if that is due. Returns null until the files are there or it has given up, and then the report's
   // "out".
-  [[nodiscard]] Json advance(const JobRecord& record, KeptFiles& result);
+  [[nodiscard]] Json advance(const JobRecord& record, KeptFiles& result, Mailbox& mail);
 
  private:
   Leadership& leadership_;

@@ -215,7 +215,7 @@ void Job::look_where_sighted(const Sighting& sighting) {
 void Job::end_with_result(Json figures) {
   if (!record_.submission.out.empty()) {
     if (!delivery_) delivery_ = std::make_unique<Delivery>(leadership_);
-    figures["out"] = delivery_->advance(record_, *result_);
+    figures["out"] = delivery_->advance(record_, *result_, mailbox());
     if (figures["out"].is_null()) return set_waiting("writing its files to " + record_.submission.out);
   }
   record_.figures = std::move(figures);

@@ -45,8 +45,7 @@ std::string name_problem(const report& result, DirectMail& mail) {
     if (name.size() > NAME_MAX)
       return fmt::format("the name of the result's file '{}' is over the limit of {} bytes", name, NAME_MAX);
     if (!names.insert(name).second) return fmt::format("the result has two files named '{}'", name);
-    if (mail.has_emitted(name))
-      return fmt::format("the result's file '{}' has the name of an emitted file", name);
+    if (mail.has_emitted(name)) return launch::shared_name_error(name);
   }
   return "";
 }

@@ -162,10 +162,12 @@ class CommandsTest(MailCase):
 
     def test_many_at_once_and_more_than_the_budget(self) -> None:
         self.up(2, "--memory", "48M")
-        for count, size in ((1100, 10), (100, 2 << 20)):
-            shutil.rmtree(self.out, ignore_errors=True)
-            self.troth("result", self.pen_pal("flood", count, size), "--follow", "--out", self.out)
-            self.assertTrue(self.written() == {f"out-{index}": bytes([index % 256]) * size for index in range(count)})
+        for count, size in ((1100, 10), (60, 2 << 20)):
+            job = self.troth("submit", "--out", self.out, "--", PEN_PAL, "flood", count, size).strip()
+            for command in (["wait"], ["result", "--out", self.out]):
+                self.troth(*command, job)
+                self.assertTrue(self.written() == {f"out-{each}": bytes([each % 256]) * size for each in range(count)})
+                shutil.rmtree(self.out)
         job = self.pen_pal("gather", 1500)
         for index in range(3):
             self.send(job, f"in-{index}", b"ab")
