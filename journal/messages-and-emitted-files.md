@@ -1,0 +1,54 @@
+# Messages and emitted files
+
+## The problem
+
+Nothing could enter a running job, or leave it before its end. An inversion loop paid 13 s for a new job at each solve, and one resonant frequency cost a sweep all of its files.
+The target was 50 ms for a send, a task, an emit and a get, with G9 holding under every fault.
+
+## In the runtime
+
+| Option | Why not |
+|---|---|
+| A new effect of a task | It would have to be hashed, muted in replays and rehearsals, and saved with a running task. A checkpoint would also have to wait for, or hold, each file that is not yet confirmed. |
+| A promise that the keeper sets | After a restore nobody knows to ask for it again |
+| A withheld task that the housekeeper ends, as for groups | The housekeeper would fetch, read back and allocate values of 32 MB, outside the budget's rules |
+| **A task that a worker takes up twice** | Chosen. Until the second time it has not started, so cuts, replays, eviction and groups needed no change. |
+
+None of the others was built.
+
+Only domain 0 waits for messages. At first any domain was to. But the bundling of groups walks values while the job is quiet, and a message to a domain that had already
+answered the second wave would have started tasks under it. Through domain 0 a message comes between two steps of the housekeeper, as a group's result does. That costs one hop.
+
+An emit writes its value to an envelope and then unpins it. To hand the keeper the pinned bytes would save a write, but a job that emits faster than the cluster copies would fill its budget with values that cannot be evicted.
+
+A group that waits for a message keeps its machine. If the sender first wants the file of a group that has no machine, a hint has made a deadlock. So such a group fails after 3 s, and the job goes on without groups.
+
+## In the cluster
+
+| Option | Why not |
+|---|---|
+| A log for each job on two machines, with only its length in the catalog | A second way to heal, drain, retire and delete |
+| A record and a replicator for each letter | With its copies' paths a record has about 350 bytes, and a catalog in a file is written whole at each commit. A new coordinator would make three calls for each letter. |
+| **Pages of up to 64 letters with the same holders** | Chosen. A row has about 55 bytes, and everything after the commit is what results have. |
+
+Letters have no provisional marks, which would cost two more trips and four more syncs. The price is that a stopped cluster cannot tell a confirmed file from one that was only copied, nor whether it has them all, and says so.
+
+Both holders sync at once. Results could not, since a file leaves the cache as it is kept, just when the second holder may have found it there. The server now opens a file before it answers.
+
+The keeper's socket to a node dropped whatever did not fit. That was harmless for a few short lines, and would hang a job with thousands of answers, so it now queues.
+
+## Measured
+
+`bench/messages.py`, with every process of the cluster and Python on two cores. Compilers kept both cores busy throughout, with a load of 75 to 230 on the 32, so these are upper bounds. No quiet machine has been tried.
+
+| Machines | Array | Median ms for a turn |
+|---|---|---|
+| 1 | 64 KiB | 101, 123 |
+| 2 | 64 KiB | 108 |
+| 3 | 64 KiB | 68, 73 |
+| 3 | 1 MiB | 93 |
+| 1; 3 | 4 MiB | 179; 166 |
+| 1; 3 | 32 MiB | 692; 770 |
+
+A wrong guess: that checking the program before each emit would be the largest cost. All hashing was 2% of the samples. On one machine, creating files was 24%, mostly in ext4's search past inodes that were lately deleted, and `fsync` 11%.
+A turn has about twenty round trips, so on a network of 2.5 ms it cannot meet the target. Carrying small letters inside the requests would save about seven.
