@@ -75,7 +75,9 @@ keeper::Unpacked fetch_with_emitted(Client& client, const JobCommandOptions& opt
   EmittedFiles emitted(client, {job.at("id"), job.at("life")}, out);
   if (options.follow || job["emitted_files"] > 0) emitted.deliver(options.follow);
   keeper::Unpacked result = fetch_result(client, options.job, out, job["life"]);
-  require_distinct_names(client, options.follow ? summary_of(client, options.job) : job, result.files);
+  const bool had_ended = keeper::has_ended(job.at("state"));
+  if (!had_ended) emitted.deliver(false);  // it is done now, and may have emitted more meanwhile
+  require_distinct_names(client, had_ended ? job : summary_of(client, options.job), result.files);
   if (!emitted.problem().empty()) result.spared.push_back(emitted.problem());
   return result;
 }
