@@ -52,3 +52,8 @@ The keeper's socket to a node dropped whatever did not fit. That was harmless fo
 
 A wrong guess: that checking the program before each emit would be the largest cost. All hashing was 2% of the samples. On one machine, creating files was 24%, mostly in ext4's search past inodes that were lately deleted, and `fsync` 11%.
 A turn has about twenty round trips, so on a network of 2.5 ms it cannot meet the target. Carrying small letters inside the requests would save about seven.
+
+## Files of a run that is resumed
+
+At first the final cut of `troth run --resume` wrote the emitted files from the keepers' folders. A SIGKILL skipped that, and so the next run, whose checkpoint counted them as emitted, ended well without them, or beside older files of their names.
+Holding a checkpoint back until the command has written its files would tie commits to a client. Instead the keeper leaves each envelope in `--checkpoint-dir` before the task goes on, and the next run writes what `--out` lacks. That costs a third copy and two syncs for each file, only with `--resume`.

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "folder/envelope.hpp"
 #include "folder/leftovers.hpp"
 #include "launch/mail.hpp"
 #include "launch/spared_inputs.hpp"
@@ -122,6 +123,23 @@ std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addre
       remark("wrote {}\n", target.string());
   }
   return files.size();
+}
+
+void write_envelopes(const fs::path& envelopes, const keeper::Submission& job, const fs::path& folder) {
+  const keeper::JobInputs inputs(keeper::list_inputs(job));
+  for (const fs::path& envelope : keeper::read_folder(envelopes)) {
+    check_interrupt();
+    const fs::path wanted = folder / envelope.filename();
+    if (fs::is_regular_file(wanted) &&
+        has_content(wanted, keeper::read_envelope(envelope, [](std::string_view) {})))
+      continue;
+    fs::create_directories(folder);
+    keeper::Draft draft(folder);
+    keeper::read_envelope(envelope, std::bind_front(&keeper::Draft::append, &draft));
+    const fs::path target = put_in_place(draft, wanted, inputs.contains(wanted));
+    remark("wrote {}\n", target.string());
+    if (target != wanted) remark("troth: {}\n", launch::spared_message(wanted, target));
+  }
 }
 
 }  // namespace troth::cli

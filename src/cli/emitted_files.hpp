@@ -39,4 +39,7 @@ void require_distinct_names(Client& client, const Json& job, const std::vector<f
 std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addressee& job,
                                const fs::path& folder);
 
+// Writes the files that earlier runs of the job left in `envelopes`, unless `folder` has them as they are.
+void write_envelopes(const fs::path& envelopes, const keeper::Submission& job, const fs::path& folder);
+
 }  // namespace troth::cli

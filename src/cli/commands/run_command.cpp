@@ -102,7 +102,7 @@ class OwnCluster {
     const std::string id = parcel.submission.id;
     std::optional<OutputFollower> output;
     if (!job_folder.empty()) output.emplace(dir(), Names{id}, job_folder);
-    if (checkpoints_) checkpoints_->adopt(parcel);
+    if (checkpoints_) checkpoints_->adopt(parcel, out);
     submit(client, parcel, std::chrono::minutes(1));
     try {
       LossWatch losses(dir(), is_temporary_, id);
@@ -118,7 +118,7 @@ class OwnCluster {
       return job;
     } catch (const Interrupted&) {
       forget_interrupt();
-      checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir()), id, out) : give_up(client, id);
+      checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir())) : give_up(client, id);
       if (!output) try_to([&] { print_logs(client, id, stderr); });
       throw;
     }

@@ -10,6 +10,7 @@
 #include "cli/launch/local_cluster.hpp"
 #include "cli/output.hpp"
 #include "folder/checkpoint_store.hpp"
+#include "folder/envelope.hpp"
 #include "launch/resuming.hpp"
 
 namespace troth::cli {
@@ -100,6 +101,17 @@ void deal_out(const Found& found, const std::vector<fs::path>& stores, const std
   }
 }
 
+void inherit_envelopes(const Found& found, const fs::path& own) {
+  const fs::path folder = own / keeper::lasting_envelopes_folder;
+  make_durable_folder(folder);
+  const fs::path& source = found.parts.begin()->second.run;
+  for (const fs::path& envelope : keeper::read_folder(source / folder.filename())) {
+    fs::remove(folder / envelope.filename());  // as in deal_out()
+    link_or_copy(envelope, folder / envelope.filename());
+  }
+  OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
+}
+
 // Throws if that cannot be told.
 bool has_checkpoint(const fs::path& run) {
   const std::optional<RunNote> note = note_of(run);
@@ -177,6 +189,7 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   }
   const std::optional<Found> found = newest_checkpoint(holdings);
   if (found) {
+    inherit_envelopes(*found, own);  // first, so that a run with any part has them all
     deal_out(*found, stores_in(own), job);
     remark("troth: resuming from the checkpoint of an earlier allocation; to start afresh, delete {}\n",
            own.parent_path().string());
@@ -260,33 +273,33 @@ LastingCheckpoints::~LastingCheckpoints() {
   ::rmdir(folder_.parent_path().c_str());
 }
 
-void LastingCheckpoints::make_final_cut(const std::vector<fs::path>& keepers, const std::string& job,
-                                        const fs::path& out) const {
+void LastingCheckpoints::make_final_cut(const std::vector<fs::path>& keepers) const {
   std::error_code ignored;
   fs::create_directory(folder_ / draining_file, ignored);
   drain_keepers(keepers);
-  write_stored_files(keepers, {job, ""}, out.empty() ? "." : out);
 }
 
 Json LastingCheckpoints::settings() const {
   return {{"checkpoint_dir", folder_}, {"leaves_checkpoints", true}};
 }
 
-void LastingCheckpoints::adopt(Parcel& parcel) const {
+void LastingCheckpoints::adopt(Parcel& parcel, const fs::path& out) const {
   keeper::Submission& submission = parcel.submission;
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {
       parcel.resumption = take_over(folder_, submission.id);
-      if (parcel.resumption) submission.environment[launch::resumed_variable] = "1";
-      return;
+      break;
     } catch (const std::system_error& error) {
       if (tries < tries_to_read) continue;
       remark("troth: the job starts from its root, and leaves earlier checkpoints alone: {}\n", error.what());
       return;
     }
   }
+  if (!parcel.resumption) return;
+  submission.environment[launch::resumed_variable] = "1";
+  write_envelopes(folder_ / keeper::lasting_envelopes_folder, submission, out.empty() ? "." : out);
 }
 
 }  // namespace troth::cli

@@ -2,6 +2,7 @@
 //
 //   ROOT/troth-USER-NAME/RUN/       the --checkpoint-dir of one cluster's keepers
 //   ROOT/troth-USER-NAME/RUN/job    the id and fingerprint of the job that they run
+//   ROOT/troth-USER-NAME/RUN/emitted/  its emitted files, with those of the runs that it resumed
 //
 // NAME is that of --resume, by which the user vouches for all that a fingerprint does not cover. The commands
 // that run a cluster hold a lock on its RUN, so a RUN without one has been abandoned.
@@ -32,12 +33,10 @@ class LastingCheckpoints {
 
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
   // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
-  // Throws if the name is in use for another job.
-  void adopt(Parcel& parcel) const;
-  // The allocation is ending. Returns once the keepers of those folders have stopped, and `out` has
-  // the files that the job has emitted there, which the next run will not emit again.
-  void make_final_cut(const std::vector<fs::path>& keepers, const std::string& job,
-                      const fs::path& out) const;
+  // `out` gets the files that the job had emitted. Throws if the name is in use for another job.
+  void adopt(Parcel& parcel, const fs::path& out) const;
+  // The allocation is ending. Returns once the keepers of those folders have stopped.
+  void make_final_cut(const std::vector<fs::path>& keepers) const;
 
   // `state` is that of the ended job.
   void note_ended(std::string state) { ending_ = std::move(state); }

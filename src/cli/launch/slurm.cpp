@@ -110,7 +110,7 @@ class Task {
       if (!meeting_.is_finished()) {
         if (checkpoints_ && submitted_ && dynamic_cast<const Interrupted*>(&error) != nullptr) {
           reviver_.reset();
-          checkpoints_->make_final_cut({keeper_folder()}, plan_.job, out_);
+          checkpoints_->make_final_cut({keeper_folder()});
         }
         // Once the job is in, the others can do without this task.
         if (!submitted_) meeting_.finish(Json::object());
@@ -217,7 +217,7 @@ class Task {
 
   void hand_in(Client& client) {
     settle_standard_input(parcel_->submission, 0s);
-    if (checkpoints_) checkpoints_->adopt(*parcel_);
+    if (checkpoints_) checkpoints_->adopt(*parcel_, out_);
     submit(client, *parcel_, 60s);
     submitted_ = true;
     meeting_.leave_if_finished();

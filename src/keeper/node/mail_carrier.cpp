@@ -1,5 +1,6 @@
 #include "keeper/node/mail_carrier.hpp"
 
+#include "folder/envelope.hpp"
 #include "launch/mail.hpp"
 
 namespace troth::keeper {
@@ -42,25 +43,10 @@ fs::path MailCarrier::envelope_of(const Errand& errand) const {
 
 Blob MailCarrier::take_into_cache(const Errand& file) const {
   const fs::path envelope = envelope_of(file);
-  const std::uint64_t end = fs::file_size(envelope) - launch::envelope_checksum_bytes;
-  machine_.blobs.require_room(end);
+  machine_.blobs.require_room(fs::file_size(envelope));
   return machine_.blobs.add([&](const Sink& sink) {
     sink(letter_line(charge_.job, charge_.life, true, file.letter.name));
-    Checksum checksum;
-    std::string expected;
-    std::uint64_t offset = 0;
-    read_chunks(envelope, [&](std::string_view chunk) {
-      const auto within = [&](std::uint64_t at) {
-        return std::clamp(at, offset, offset + chunk.size()) - offset;
-      };
-      const std::string_view bytes = chunk.substr(0, within(end)).substr(within(sizeof end));
-      checksum.add(bytes);
-      sink(bytes);
-      expected += chunk.substr(within(end));
-      offset += chunk.size();
-    });
-    if (checksum.blob().hash != expected)
-      throw std::runtime_error(envelope.string() + " changed on the disk after it was written");
+    read_envelope(envelope, sink);
   });
 }
 
@@ -82,7 +68,11 @@ Verdict MailCarrier::emit(std::vector<Errand> files, const std::function<void(st
     }
   }
   for (const Letter& letter : letters) machine_.blobs.drop_cached(letter.blob);
-  for (const Errand& file : files) discard(envelope_of(file));
+  for (const Errand& file : files) {
+    if (answer && machine_.config.leaves_checkpoints)
+      leave_envelope(envelope_of(file), machine_.config.checkpoint_dir, file.letter.name);
+    discard(envelope_of(file));
+  }
   return {};
 } catch (const std::exception& error) {
   return {Trouble::unfit, fmt::format("cannot store an emitted file: {}", error.what())};

@@ -1,5 +1,6 @@
 """G9: messages and emitted files, through the command and in a direct run."""
 
+import fcntl
 import json
 import os
 import pathlib
@@ -147,6 +148,25 @@ class CommandsTest(MailCase):
         self.troth("delete", first)
         eventually("only the other's is left", lambda: list(self.copies()) == ["terms"])
 
+    def test_a_job_that_ends_while_its_first_files_are_written_gives_the_rest_too(self) -> None:
+        self.up()
+        job = self.pen_pal("echo")
+        self.talk(job, 1)
+        # The command stands still once it has a file to announce.
+        drain, full = os.pipe()
+        os.write(full, bytes(fcntl.fcntl(full, fcntl.F_GETPIPE_SZ)))
+        fetch = subprocess.Popen([BIN / "troth", "result", "--dir", self.dir, job, "--out", self.out],
+                                 env=self.environment, stdout=subprocess.DEVNULL, stderr=full)
+        os.close(full)
+        eventually("the first is written", (self.out / "out-0").exists)
+        self.talk(job, 2)
+        self.send(job, "in-3", b"")
+        self.wait(job)
+        with open(drain) as errors:
+            said = errors.read().lstrip("\0")
+        self.assertEqual(fetch.wait(), 0, said)
+        self.assertTrue(self.written() == self.echoes(), said)
+
     def test_files_past_a_limit_or_with_two_values_are_errors(self) -> None:
         self.up(1, "--memory", "3G")
         twice = self.wait(self.pen_pal("write", "twice", "one", "twice", "two"), "failed")
@@ -175,6 +195,12 @@ class CommandsTest(MailCase):
 
 
 class RunTest(MailCase):
+    def find_run(self) -> str:
+        """Turns to the cluster of the one `troth run`, and returns its job."""
+        receipt = eventually("it is submitted", lambda: list(self.scratch.glob("tmp/*/receipts/*.life")))[0]
+        self.dir = receipt.parents[1]
+        return receipt.stem
+
     def test_files_are_written_as_they_come_and_outlive_a_failure(self) -> None:
         run = self.start("run", "--machines", 2, "--workers", 1, "--nodes", 1, "--out", self.out, "--", PEN_PAL,
                          "sweep", 5, 1, self.release_file)
@@ -194,12 +220,36 @@ class RunTest(MailCase):
         self.attempt("result", "--dir", self.scratch / "tmp", json.loads(output)["id"], "--out", "again")
         self.assertEqual((self.scratch / "again/blocked").read_text(), "text")
 
+    def test_a_resumed_run_writes_the_files_that_a_killed_one_had_not(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        command = ("run", "--workers", 1, "--nodes", 1, "--out", self.out, "--checkpoint-dir",
+                   self.scratch / "lasting", "--resume", "talk", "--", PEN_PAL, "echo")
+        (self.out / "out-0/blocked").mkdir(parents=True)
+        run = self.start(*command)
+        job = self.find_run()
+        self.talk(job, 2)
+        for _ in range(3):
+            self.await_checkpoint(job)
+        run.kill()
+        run.communicate()
+        eventually("nothing of it is left", lambda: not self.processes())
+        shutil.rmtree(self.dir)
+        shutil.rmtree(self.out / "out-0")
+        (self.out / "out-1").write_text("of an earlier study")
+
+        run = self.start(*command)
+        job = self.find_run()
+        self.start("send", "--dir", self.dir, job, "in-2", self.file(b""))
+        output, errors = run.communicate(timeout=PATIENCE_SECONDS)
+        self.assertEqual((run.returncode, output), (0, "2\n"), errors)
+        self.assertTrue(self.written() == self.echoes(), errors)
+        self.assertEqual(list((self.scratch / "lasting").iterdir()), [])
+
     def test_a_resumed_run_goes_on_with_the_next_message(self) -> None:
         for is_last in (False, True):
             run = self.start("run", "--workers", 1, "--nodes", 1, "--out", self.out, "--checkpoint-dir",
                              self.scratch / "lasting", "--resume", "talk", "--", PEN_PAL, "echo")
-            receipt = eventually("it is submitted", lambda: list(self.scratch.glob("tmp/*/receipts/*.life")))[0]
-            self.dir, job = receipt.parents[1], receipt.stem
+            job = self.find_run()
             self.send_next(job)
             eventually("it is answered", (self.out / f"out-{self.turns - 1}").exists)
             self.start("send", "--dir", self.dir, job, "in-2", self.file(b"")) if is_last else run.terminate()
