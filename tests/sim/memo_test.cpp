@@ -170,6 +170,22 @@ task<Word> table_in_itself(Arguments /*unused*/) {
 
 TEST(Memo, ATableThatHoldsItselfGoesAtTheEnd) { run_seeds(10, unruly(3), program_of<table_in_itself>(6, 3)); }
 
+memo new_memo() { return {}; }
+future<Word> small_grid(const memo& table) { return paths(table, 6, 6, filled(8, 1)); }
+
+future<Word> tables_of_groups(const Arguments& /*unused*/) {
+  std::vector<future<Word>> grids(2);
+  for (future<Word>& each : grids) each = spawn<small_grid>(spawn<new_memo>({.group = true}));
+  return spawn<add_up>(grids);
+}
+
+TEST(Memo, ATableThatAGroupReturnsStillRemembers) {
+  const Word tasks = 2 + 2 * (1 + states(6) + 6 * 6);
+  const Probes probes = run_seeds(1, {.domains = 2, .checkpoints = true, .groups = true},
+                                  about(program_of<tables_of_groups>(2 * paths_of(6), tasks)));
+  EXPECT_LT(probes[Probe::tasks], 2 * tasks);
+}
+
 future<Word> circular(const memo& table, Word word) {
   return spawn<thrice>(table.spawn<circular>(table, (word + 1) % 3));
 }

@@ -85,7 +85,9 @@ bool Sweeper::is_settled() {
 }
 
 bool Sweeper::close_tables() {
-  sweep(SIZE_MAX, true);
+  // A group's result may hold the table, which would then remember nothing. So the job goes on without
+  // groups.
+  sweep(SIZE_MAX, domain_.attempt.kind != Attempt::Kind::group);
   return std::exchange(dropped_, 0) != 0 || (domain_.has_watched.load(relaxed) && !may_drop());
 }
 
