@@ -582,7 +582,12 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
     active_[sequence] = job.get();
     submission_bytes_ += to_text(submission).size();
   }
-  if (!is_same_job(job->record().submission, submission, own_environment())) {
+  const auto is_later_namesake = [&](const auto& input) {
+    const Job* const source = leadership_.find_job(input.second.job);
+    return source != nullptr && source->record().sequence > job->record().sequence;
+  };
+  if (!is_same_job(job->record().submission, submission, own_environment()) ||
+      std::ranges::any_of(submission.sources, is_later_namesake)) {
     return reply_if_current(
         refusal(fmt::format("job {} exists, with another program, arguments, inputs or environment",
                             submission.id)),

@@ -36,6 +36,16 @@ class SourceTest(PlacedCase):
         self.assertEqual(self.wait(reader)["result"], written["result"])
         self.troth("delete", "a")
 
+    def test_a_reader_is_not_submitted_again_once_another_job_has_its_sources_id(self) -> None:
+        self.up()
+        self.write(pieces=3)
+        submit = ("submit", "--dir", self.dir, "--id", "b", "--input", "x=@a/stripes", "--", STRIPES, "read", "x")
+        self.succeed(*submit)
+        self.wait(self.succeed(*submit).strip())
+        self.troth("delete", "a")
+        self.write(pieces=4)
+        self.assert_refused("job b exists, with another", *submit)
+
     def test_files_of_every_form_are_read_and_not_stored_again(self) -> None:
         self.up(3)
         written = self.write()
