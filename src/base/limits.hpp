@@ -96,12 +96,16 @@ struct SlurmAllotment {
   }
 };
 
-[[nodiscard]] inline std::uint32_t usable_cores() {
+[[nodiscard]] inline AffinityMask allowed_cpus() {
   AffinityMask allowed;
   if (!allowed.read())
     throw std::system_error(errno, std::generic_category(), "cannot read the affinity mask");
+  return allowed;
+}
+
+[[nodiscard]] inline std::uint32_t usable_cores() {
   return std::min(
-      {allowed.count(), ControlGroups().cores(), static_cast<std::uint32_t>(SlurmAllotment::cores())});
+      {allowed_cpus().count(), ControlGroups().cores(), static_cast<std::uint32_t>(SlurmAllotment::cores())});
 }
 
 [[nodiscard]] inline std::uint64_t usable_memory_bytes() {

@@ -142,7 +142,7 @@ struct Processes {
 };
 
 // Returns the process of every node, this one first.
-std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups,
+std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups, const NumaLayout& numa,
                               LibraryCensus* libraries, const OpenFiles& files) {
   std::vector<pid_t> nodes{getpid()};
   (void)std::fflush(nullptr);
@@ -162,7 +162,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
     files.separate();
     if (wakeups.can_fence()) wakeups.allow_fences();
-    Threads threads(domain, wakeups, nullptr, launch.crowded);
+    Threads threads(domain, wakeups, numa, nullptr, launch.crowded);
     threads.start_workers(node);
     if (libraries != nullptr) libraries->serve(census_socket);
     threads.join_workers();
@@ -203,6 +203,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   if (attempt.checkpoints) wakeups.allow_fences();
   const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape, attempt.topology.domains()),
                                 shape.nodes > 1);
+  const NumaLayout numa(allowed_cpus(), shape.nodes * shape.workers);
+  numa.interleave(mapping.bytes());
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   const ProcessDomain process_domain(domain);
@@ -215,7 +217,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
   }
   const std::vector<pid_t> nodes =
-      forks ? fork_nodes(launch, domain, wakeups, libraries.get(), processes.files) : std::vector{getpid()};
+      forks ? fork_nodes(launch, domain, wakeups, numa, libraries.get(), processes.files) : std::vector{getpid()};
 
   const char* const reshaped = processes.has_one_node ? " nodes=joined" : "";
   const std::string own_identity = launch.control_fd >= 0 ? identity() + reshaped + input_fingerprint() : "";
@@ -230,7 +232,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   };
   ProcessHost host(launch, domain, libraries.get());
   Agent agent(domain, host, make_transport, options);
-  Threads threads(domain, wakeups, &agent, launch.crowded);
+  Threads threads(domain, wakeups, numa, &agent, launch.crowded);
   host.watch(threads, nodes, own_identity);
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();

@@ -21,6 +21,8 @@ namespace {
 
 constexpr unsigned default_float_mode = 0x1f80;
 
+thread_local CoreMap::Tenant* own_tenant = nullptr;
+
 void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value) {
   syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
 }
@@ -28,13 +30,19 @@ void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value)
 }  // namespace
 
 Wakeups::Wakeups()
-    : mapping_(sizeof(WorkerPool::Shared), true),
-      shared_(new(mapping_.bytes().data()) WorkerPool::Shared),
+    : mapping_(sizeof(Shared), true),
+      shared_(new(mapping_.bytes().data()) Shared),
       agent_bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (agent_bell_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
 }
 
 Wakeups::~Wakeups() { close(agent_bell_); }
+
+void Wakeups::park(std::atomic<std::uint32_t>& state) {
+  shared_->parked.fetch_add(1);
+  while (state.load() == WorkerState::asleep) futex(state, FUTEX_WAIT, WorkerState::asleep);
+  shared_->parked.fetch_sub(1);
+}
 
 void Wakeups::wake_worker(std::uint32_t /*thread*/, std::atomic<std::uint32_t>& state) {
   futex(state, FUTEX_WAKE, 1);
@@ -80,7 +88,15 @@ void Threads::join_workers() {
   for (std::thread& worker : workers_) worker.join();
 }
 
-void Threads::relax(Instant /*since*/, Instant /*until*/) { _mm_pause(); }
+void Threads::relax(Instant since, Instant /*until*/) {
+  own_tenant->settle(since);
+  _mm_pause();
+}
+
+// It may give a whole time slice to another program. With no network, only a worker is worth that.
+void Threads::yield() {
+  if (!domain_.alone() || wakeups_.parked() > domain_.scheduler.sleepers()) std::this_thread::yield();
+}
 
 // An unfinished line, since the keeper ends a node without notice.
 void Threads::prepare_to_sleep() { (void)std::fflush(stdout); }
@@ -93,10 +109,15 @@ void Threads::work(std::uint32_t thread) {
   const WorkerMark mark(worker);
   limit_openmp_threads();
   WorkerPool::Own own = pool_.enrol(worker, thread);
-  std::atomic<std::uint32_t>& state = worker.thread().state;
-  while (pool_.work(own)) {
-    while (state.load() == WorkerState::asleep) futex(state, FUTEX_WAIT, WorkerState::asleep);
+  CoreMap::Tenant tenant(wakeups_.cores(), thread, numa_.home_of(thread));
+  own_tenant = &tenant;
+  for (;;) {
+    if (!crowded_) tenant.settle(domain_.clock.now());
+    if (!pool_.work(own)) break;
+    tenant.leave();
+    wakeups_.park(worker.thread().state);
   }
+  own_tenant = nullptr;
 }
 
 void Threads::serve() {

@@ -3,6 +3,8 @@
 
 #include <thread>
 
+#include "runtime/node/core_map.hpp"
+#include "runtime/node/numa.hpp"
 #include "runtime/node/worker_pool.hpp"
 
 namespace troth::runtime {
@@ -15,6 +17,10 @@ class Wakeups final : public Signals {
   Wakeups(const Wakeups&) = delete;
   Wakeups& operator=(const Wakeups&) = delete;
 
+  // For a worker: returns once it is no longer asleep.
+  void park(std::atomic<std::uint32_t>& state);
+  // Those that have been woken count too, until they get a core.
+  [[nodiscard]] std::uint32_t parked() const { return shared_->parked.load(); }
   void wake_worker(std::uint32_t thread, std::atomic<std::uint32_t>& state) override;
   void wake_agent() override;
   // Call it in each node, before its workers start. A sandbox may refuse, which costs each task a few ns.
@@ -25,10 +31,16 @@ class Wakeups final : public Signals {
   void await_agent_bell(Instant deadline, int descriptor);
 
   [[nodiscard]] WorkerPool::Shared& shared() const { return *shared_; }
+  [[nodiscard]] const CoreMap& cores() const { return cores_; }
 
  private:
+  struct Shared : WorkerPool::Shared {
+    alignas(64) std::atomic<std::uint32_t> parked{0};
+  };
+
   memory::Mapping mapping_;
-  WorkerPool::Shared* shared_;
+  Shared* shared_;
+  CoreMap cores_;
   bool can_fence_ = false;
   int agent_bell_;
 };
@@ -36,10 +48,12 @@ class Wakeups final : public Signals {
 class Threads final : private Processor {
  public:
   // `agent` is null in every node but the first.
-  Threads(Domain& domain, Wakeups& wakeups, Agent* agent, bool crowded)
+  Threads(Domain& domain, Wakeups& wakeups, const NumaLayout& numa, Agent* agent, bool crowded)
       : domain_(domain),
         wakeups_(wakeups),
+        numa_(numa),
         agent_(agent),
+        crowded_(crowded),
         pool_(domain, *this, wakeups.shared(), agent, crowded) {}
 
   void start_workers(std::uint32_t node);
@@ -60,12 +74,14 @@ class Threads final : private Processor {
   void work(std::uint32_t thread);
 
   void relax(Instant since, Instant until) override;
-  void yield() override { std::this_thread::yield(); }
+  void yield() override;
   void prepare_to_sleep() override;
 
   Domain& domain_;
   Wakeups& wakeups_;
+  const NumaLayout& numa_;
   Agent* const agent_;
+  const bool crowded_;
   WorkerPool pool_;
   std::vector<std::thread> workers_;
 };

@@ -235,7 +235,7 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
   StealBackoff& backoff = own.backoff;
   const Instant start = now();
   Instant time = start;
-  Instant next_yield = domain_.alone() ? Instant::max() : time + yield_interval;
+  Instant next_yield = time + yield_interval;
   for (const Instant give_up = time + limit;; time = now()) {
     if (!domain_.alone()) use_network(own, time, true);
     const bool last = time >= give_up;
