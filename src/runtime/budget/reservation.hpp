@@ -100,7 +100,8 @@ class Reservation {
   ThreadContext& context_;
   Domain& domain_;
   const std::uint32_t thread_;
-  std::size_t allocated_bytes_ = 0;  // by the running segment
+  // Two of these are cleared by one store, which took a twentieth of an empty task where it crossed a page.
+  alignas(32) std::size_t allocated_bytes_ = 0;  // by the running segment
   std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
   std::size_t tiny_bytes_ = 0;       // of values under least_foreseen_bytes, and not yet in allocated_bytes_
   std::uint32_t paced_kind_ = no_kind;  // its tasks ask for room for their spawns before they start
