@@ -91,6 +91,30 @@ TEST(Subscribed, AValueMayOvertakeItsTask) {
   EXPECT_GT(run_seeds(30, often_restored(2), program)[Probe::subscriptions], 0U);
 }
 
+constexpr Number long_loop = 1000;
+
+Number one() { return 1; }
+
+// Every other result is dropped unread.
+template <Number Reader>
+future<Number> gather_a_long_loop(const Arguments& /*unused*/) {
+  std::vector<future<Number>> ones;
+  for (Number i = 0; i < long_loop; ++i) {
+    spawn<one>(pinned_to(1));
+    ones.push_back(spawn<one>({.place = on_machine(1)}));
+  }
+  return spawn<add_up>(pinned_to(Reader), ones);
+}
+
+TEST(Subscribed, ALongLoopAttachesOnlyToItsFirstResults) {
+  expect_attaches(program_of<gather_a_long_loop<0>>(long_loop, 2 * long_loop + 2), 128);
+}
+
+TEST(Subscribed, TheResultsOfALongLoopMayBeReadAnywhere) {
+  run_seeds(5, often_restored(3), program_of<gather_a_long_loop<0>>(long_loop, 2 * long_loop + 2));
+  run_seeds(5, often_restored(3), program_of<gather_a_long_loop<2>>(long_loop, 2 * long_loop + 2));
+}
+
 Number throw_at_length() {
   spend(1ms);
   throw std::runtime_error(std::string(2000, 'x'));

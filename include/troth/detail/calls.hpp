@@ -39,6 +39,7 @@ struct TaskKind {
   std::string_view name;
   bool coroutine = false;
   bool forwards = false;  // it returns a future
+  bool (*gives_small)() = nullptr;  // as Handle::is_small, unless it returns nothing
   // Set if this is no task but a type that a troth::any holds, which every node must number alike too.
   const void* type = nullptr;
 };
@@ -92,9 +93,15 @@ void spare_input(std::size_t index);
 // one.
 using Decoder = std::shared_ptr<const void> (*)(Parcel&);
 const void* share_input(std::size_t index, std::size_t bytes, Decoder decoder);
+// The same for a coroutine, which may keep the copy after the value has gone. `awaited_input` is the value
+// with which it is resuming.
+inline constexpr std::size_t awaited_input = SIZE_MAX;
+std::shared_ptr<const void> keep_input(std::size_t index, Parcel& value, std::size_t bytes, Decoder decoder);
 
 // Puts the thread in the floating-point mode in which every task starts.
 void reset_float_mode() noexcept;
+// Whether it is still in that mode, and has raised no flag.
+bool has_first_float_mode() noexcept;
 
 // A replay compares `part` of a parcel that is being written by digest(elements, bytes), and not by its
 // bytes. It is a stretch of the body, or an entry in the table of buffers.

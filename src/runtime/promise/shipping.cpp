@@ -1,9 +1,22 @@
 #include "runtime/promise/shipping.hpp"
 
+#include "runtime/domain/names.hpp"
 #include "runtime/promise/carried.hpp"
 #include "runtime/promise/publisher.hpp"
 
 namespace troth::runtime {
+namespace {
+
+// A spawner usually hands its children's futures on. But a long loop of tasks that wait for nothing is mostly
+// followed by a gather.
+bool is_likely_gathered(Task& task) {
+  constexpr std::uint32_t long_loop = 256;
+  const auto gives_small = task.spec.ordinal >= long_loop ? task_kinds()[task.spec.kind].gives_small : nullptr;
+  return gives_small != nullptr && gives_small() &&
+         std::ranges::all_of(task.waiters(), [](const Waiter& input) { return input.cell->is_set(); });
+}
+
+}  // namespace
 
 void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure) {
   const Domain& domain = flow.domain();
@@ -14,8 +27,8 @@ void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epo
   head.put(domain.peer_loads.standing(domain.index));
   Directory directory(flow);
   Shares shares(seed);
-  directory.write_handle(head, {task.result}, shares, to);
   if (is_sure) directory.allow_subscriptions(task.spec);
+  directory.write_handle(head, {task.result, Role::promise, is_likely_gathered(task)}, shares, to);
   write_carrying(directory, head, *task.arguments, SharedBuffers(flow).give_names(*task.arguments, false),
                  shares, to, epoch);
   flow.transit().sent.at(epoch % 2).add(1);
@@ -41,8 +54,8 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   domain.peer_loads.note_sender(from, in.get<Standing>());
   if (spec.shows_priorities()) domain.peer_loads.note_priority();
   Directory directory(flow);
-  Cell& result = directory.read_handle(in, shares);
   directory.allow_subscriptions(spec);
+  Cell& result = directory.read_handle(in, shares);
   Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
   read_carried(flow, in, *task.arguments, shares);
   task.result = &result;
