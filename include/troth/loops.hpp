@@ -5,20 +5,19 @@
 #include <iterator>
 #include <limits>
 
-#include "troth/spawn.hpp"
+#include "troth/detail/halving.hpp"
+#include "troth/detail/loop_calls.hpp"
 
 namespace troth {
 
 struct index_range {
   std::int64_t begin = 0;
   std::int64_t end = 0;
-  // The most that one task takes. 0 makes a few thousand tasks. It never changes a result.
+  // The most that one task takes. 0 makes up to a few thousand tasks. It never changes a result.
   std::int64_t grain = 0;
 };
 
 namespace detail {
-
-constexpr std::int64_t middle_of(std::int64_t begin, std::int64_t end) { return begin + (end - begin) / 2; }
 
 template <class Index>
 void check_range(index_range range) {
@@ -36,19 +35,6 @@ void check_range(index_range range) {
   if (range.begin < 0 && range.end > INT64_MAX + range.begin) refuse(" has over 2^63 indices");
 }
 
-// The compiler must finish computing the value before this, and cannot use it until after.
-template <class T>
-void settle(T& value) {
-  asm volatile("" : : "r"(std::addressof(value)) : "memory");
-}
-
-// Each call in a loop starts in the floating-point mode that a task does, so that the grain changes nothing.
-template <class... Values>
-void begin_call(Values&... operands) {
-  (detail::settle(operands), ...);
-  reset_float_mode();
-}
-
 // An argument of a loop's body. It is encoded once, and all the loop's tasks read it as an input.
 template <class T>
 struct LoopArgument {
@@ -63,57 +49,124 @@ struct LoopArgument {
   future<T> value;
 };
 
-// `Leaf` makes the Total of a range, and `Join` that of two neighbouring ranges.
-template <auto Leaf, auto Join, class Total, class... Shared>
-future<Total> halve(index_range range, SourceLine where, const future<Shared>&... shared);
+// Many results stay in the pieces that tasks made, until one task copies them all into the vector.
+template <class T>
+struct [[gnu::visibility("hidden")]] Pieces {
+  using Piece = std::conditional_t<FlatElement<T>, buffer<T>, std::vector<T>>;
+  using List = std::vector<future<Piece>>;
+  static constexpr std::int64_t least_results = 1 + (256 << 10) / sizeof(T);
 
-template <auto Leaf, auto Join, class Total, class... Shared>
-future<Total> halve_later(index_range range, const future<Shared>&... shared) {
-  return detail::halve<Leaf, Join, Total>(range, SourceLine::here(), shared...);
-}
+  static List of(std::vector<T> results) {
+    if constexpr (FlatElement<T>) {
+      return {troth::ready(detail::buffer_of(std::span<const T>(results)))};
+    } else {
+      return {troth::ready(std::move(results))};
+    }
+  }
+  static future<std::vector<T>> gather(const List& pieces) { return troth::spawn<concatenate>(pieces); }
 
-template <auto Leaf, auto Join, class Total, class... Shared>
-future<Total> halve(index_range range, SourceLine where, const future<Shared>&... shared) {
-  constexpr std::int64_t usual_tasks = 4096;
-  range.end = std::max(range.begin, range.end);
-  if (range.grain <= 0) range.grain = 1 + (range.end - range.begin) / usual_tasks;
-  if (range.end - range.begin <= range.grain)
-    return troth::spawn<Leaf>(range.begin, range.end, shared..., where);
-  const std::int64_t middle = middle_of(range.begin, range.end);
-  constexpr auto half = troth::spawn<halve_later<Leaf, Join, Total, Shared...>>;
-  future<Total> left = half(index_range{range.begin, middle, range.grain}, shared..., where);
-  future<Total> right = half(index_range{middle, range.end, range.grain}, shared..., where);
-  return troth::spawn<Join>(std::move(left), std::move(right), where);
-}
+ private:
+  static future<std::vector<T>> concatenate(const std::vector<Piece>& pieces) {
+    return Access::adopt<future<std::vector<T>>>(new_ready(
+        detail::build_parcel([&](auto& sink) { detail::encode_sequence(sink, std::span(pieces)); })));
+  }
+};
 
 template <auto Body, class Result, class Index, class... Shared>
 struct [[gnu::visibility("hidden")]] Loop {
   static_assert(!is_a<Result, task>, "troth: the body of a loop must be a plain function, not a coroutine");
-  using Total = std::conditional_t<std::is_void_v<Result>, NoValue, std::vector<Readable<Result>>>;
+  using Results = std::conditional_t<std::is_void_v<Result>, NoValue, std::vector<Readable<Result>>>;
 
   auto operator()(index_range range, LoopArgument<Shared>... shared,
                   SourceLine where = SourceLine::here()) const {
     check_range<Index>(range);
-    const future<Total> total = detail::halve<run, join, Total>(range, where, shared.value...);
-    return Access::recast<std::conditional_t<std::is_void_v<Result>, void, Total>>(total);
+    const auto start = [&]<class Total>(TypeList<Total>) {
+      return troth::spawn<Halving<Work<Total>, Total, Shared...>::start>(range.begin, range.end, range.grain,
+                                                                         shared.value..., where);
+    };
+    if constexpr (std::is_void_v<Result>) {
+      return Access::recast<void>(start(TypeList<Results>{}));
+    } else {
+      if (range.end <= range.begin || range.end - range.begin < Pieces<Result>::least_results)
+        return start(TypeList<Results>{});
+      return troth::spawn<Pieces<Result>::gather>(start(TypeList<typename Pieces<Result>::List>{}), where);
+    }
   }
 
  private:
-  static Total run(std::int64_t begin, std::int64_t end, const Shared&... shared) {
-    Total results;
-    for (std::int64_t index = begin; index < end; ++index) {
-      detail::begin_call(index, results);
-      if constexpr (std::is_void_v<Result>) {
-        Body(static_cast<Index>(index), shared...);
+  template <class Total>
+  struct Work {
+    static constexpr bool gives_futures = holds<Any<future>, Results>;
+
+    static Total total_of(Results results) {
+      if constexpr (std::is_same_v<Total, Results>) {
+        return results;
       } else {
-        results.push_back(Body(static_cast<Index>(index), shared...));
+        return Pieces<Result>::of(std::move(results));
       }
     }
+    static Total run(std::int64_t begin, std::int64_t end, const Shared&... shared) {
+      Results results = with_room(end - begin);
+      append(results, begin, end, shared...);
+      return total_of(std::move(results));
+    }
+    static Total join(Total left, [[maybe_unused]] Total right) {
+      if constexpr (!std::is_void_v<Result>) {
+        left.reserve(left.size() + right.size());
+        std::ranges::move(right, std::back_inserter(left));
+      }
+      return left;
+    }
+    static future<Total> merge(std::int64_t end, LoopPace& pace, const auto& leave, const auto& join_later,
+                               const Shared&... shared) {
+      Results results = with_room(end - pace.next());
+      while (const std::int64_t count = std::min(pace.stride(), end - pace.next())) {
+        append(results, pace.next(), pace.next() + count, shared...);
+        pace.advance(pace.next() + count);
+      }
+      future<Total> done = troth::ready(total_of(std::move(results)));
+      return pace.next() == end ? std::move(done) : join_later(std::move(done), leave(pace.next(), end));
+    }
+  };
+
+  static Results with_room([[maybe_unused]] std::size_t count) {
+    Results results;
+    if constexpr (!std::is_void_v<Result>) results.reserve(std::min(count, max_value_bytes / sizeof(Result)));
     return results;
   }
-  static Total join(Total left, [[maybe_unused]] Total right) {
-    if constexpr (!std::is_void_v<Result>) std::ranges::move(right, std::back_inserter(left));
-    return left;
+
+  static void append(Results& results, std::int64_t begin, std::int64_t end, const Shared&... shared) {
+    if (detail::writes_nothing<Body, Index, const Shared&...>() && append_at_once(results, begin, end, shared...))
+      return;
+    for (std::int64_t index = begin; index < end; ++index) {
+      detail::begin_call(index, results);
+      append_one(results, index, shared...);
+    }
+  }
+
+  static bool append_at_once(Results& results, std::int64_t begin, std::int64_t end, const Shared&... shared) {
+    detail::begin_call(begin);
+    if constexpr (FlatElement<Readable<Result>> && std::is_trivial_v<Result> && std::semiregular<Result>) {
+      // Unlike push_back, this can use vector instructions.
+      results.resize(results.size() + (end - begin));
+      Result* out = std::to_address(results.end()) - (end - begin);
+      for (std::int64_t index = begin; index < end; ++index) *out++ = Body(static_cast<Index>(index), shared...);
+    } else {
+      for (std::int64_t index = begin; index < end; ++index) append_one(results, index, shared...);
+    }
+    if (detail::ends_unchanged(results)) return true;
+    if constexpr (!std::is_void_v<Result>) {
+      for (std::int64_t index = begin; index < end; ++index) results.pop_back();
+    }
+    return false;
+  }
+
+  static void append_one([[maybe_unused]] Results& results, std::int64_t index, const Shared&... shared) {
+    if constexpr (std::is_void_v<Result>) {
+      Body(static_cast<Index>(index), shared...);
+    } else {
+      results.push_back(Body(static_cast<Index>(index), shared...));
+    }
   }
 };
 
@@ -194,23 +247,82 @@ struct [[gnu::visibility("hidden")]] Reduction {
   future<Total> operator()(index_range range, LoopArgument<Shared>... shared,
                            SourceLine where = SourceLine::here()) const {
     check_range<Index>(range);
-    return detail::halve<run, join, Total>(range, where, shared.value...);
+    return troth::spawn<Halving<Reduction, Total, Shared...>::start>(range.begin, range.end, range.grain,
+                                                                     shared.value..., where);
   }
 
  private:
+  friend Halving<Reduction, Total, Shared...>;
+  static constexpr bool gives_futures = holds<Any<future>, Total>;
+  // Trees of this many terms, up to twice as many, are written out with no branch.
+  static constexpr std::int64_t least_unrolled = 8;
+
   static Total run(std::int64_t begin, std::int64_t end, const Shared&... shared) {
     if (begin == end) throw error("a reduction needs at least one term");
-    if (end - begin == 1) {
-      detail::begin_call(begin);
-      return Term(static_cast<Index>(begin), shared...);
+    if constexpr (std::is_trivially_copyable_v<Total>) {
+      if (end - begin > 1 && detail::writes_nothing<Term, Index, const Shared&...>() &&
+          detail::writes_nothing<Combine, Total, Total>()) {
+        detail::begin_call(begin);
+        Total total = at_once(begin, end - begin, shared...);
+        if (detail::ends_unchanged(total)) return total;
+      }
     }
-    Total left = run(begin, middle_of(begin, end), shared...);
-    detail::settle(left);
-    return join(std::move(left), run(middle_of(begin, end), end, shared...));
+    return one_by_one(begin, end, shared...);
   }
   static Total join(Total left, Total right) {
     detail::begin_call(left, right);
     return Combine(std::move(left), std::move(right));
+  }
+  static future<Total> merge(std::int64_t end, LoopPace& pace, const auto& leave, const auto& join_later,
+                             const Shared&... shared) {
+    using Outcome = std::variant<Total, future<Total>>;
+    const auto future_of = [](Outcome outcome) {
+      return outcome.index() == 0 ? troth::ready(std::get<0>(std::move(outcome))) : std::get<1>(std::move(outcome));
+    };
+    const auto walk = [&](const auto& self, std::int64_t from, std::int64_t to) -> Outcome {
+      if (pace.stride() == 0) return Outcome(std::in_place_index<1>, leave(from, to));
+      if (to - from <= pace.stride()) {
+        Outcome total(std::in_place_index<0>, run(from, to, shared...));
+        pace.advance(to);
+        return total;
+      }
+      Outcome left = self(self, from, middle_of(from, to));
+      Outcome right = self(self, middle_of(from, to), to);
+      if (right.index() == 1)
+        return Outcome(std::in_place_index<1>, join_later(future_of(std::move(left)), std::get<1>(std::move(right))));
+      return Outcome(std::in_place_index<0>, join(std::get<0>(std::move(left)), std::get<0>(std::move(right))));
+    };
+    return future_of(walk(walk, pace.next(), end));
+  }
+
+  static Total one_by_one(std::int64_t begin, std::int64_t end, const Shared&... shared) {
+    if (end - begin == 1) {
+      detail::begin_call(begin);
+      return unrolled<1>(begin, shared...);
+    }
+    Total left = one_by_one(begin, middle_of(begin, end), shared...);
+    detail::settle(left);
+    return join(std::move(left), one_by_one(middle_of(begin, end), end, shared...));
+  }
+  static Total at_once(std::int64_t begin, std::int64_t count, const Shared&... shared) {
+    if constexpr (sizeof(Total) <= line_bytes) {
+      static constexpr auto trees = []<std::int64_t... More>(std::integer_sequence<std::int64_t, More...>) {
+        return std::array{&unrolled<least_unrolled + More>...};
+      }(std::make_integer_sequence<std::int64_t, least_unrolled + 1>{});
+      if (count >= least_unrolled && count <= 2 * least_unrolled) return trees[count - least_unrolled](begin, shared...);
+    }
+    if (count == 1) return unrolled<1>(begin, shared...);
+    Total left = at_once(begin, count / 2, shared...);
+    return Combine(std::move(left), at_once(begin + count / 2, count - count / 2, shared...));
+  }
+  template <std::int64_t Count>
+  static Total unrolled(std::int64_t begin, const Shared&... shared) {
+    if constexpr (Count == 1) {
+      return Term(static_cast<Index>(begin), shared...);
+    } else {
+      Total left = unrolled<Count / 2>(begin, shared...);
+      return Combine(std::move(left), unrolled<Count - Count / 2>(begin + Count / 2, shared...));
+    }
   }
 };
 

@@ -66,6 +66,24 @@ struct Access {
   }
 };
 
+// Below this, decoding costs about as much as finding a shared copy.
+inline constexpr std::size_t least_shared_bytes = 1024;
+
+// The zeros that come before so many elements at this offset of a body. Those that may be read in place are
+// aligned as operator new would align them.
+template <class Element>
+std::size_t padding_before(std::size_t count, std::size_t offset) {
+  constexpr std::size_t alignment = std::max(alignof(Element), alignof(std::max_align_t));
+  return count * sizeof(Element) >= least_shared_bytes ? -offset % alignment : 0;
+}
+
+template <class T>
+buffer<T> buffer_of(std::span<const T> from) {
+  buffer<T> copy(from.size());
+  if (!from.empty()) std::memcpy(static_cast<void*>(copy.mutable_data()), from.data(), from.size_bytes());
+  return copy;
+}
+
 struct Pass {
   bool given_up = false;  // what is being written is an rvalue
   GrowingStack stack;
@@ -75,6 +93,7 @@ struct Pass {
 struct Measurer : Pass {
   ParcelShape shape;
 
+  [[nodiscard]] std::size_t offset() const { return shape.body_bytes; }
   void bytes(const void* /*from*/, std::size_t size) { shape.body_bytes += size; }
   template <class T>
   void shared(const future<T>& from, Role /*role*/) {
@@ -102,6 +121,7 @@ class Writer : public Pass {
   explicit Writer(Parcel& into)
       : parcel_(into), body_(into.body), handle_(into.handles().data()), slice_(into.buffers().data()) {}
 
+  [[nodiscard]] std::size_t offset() const { return body_ - parcel_.body; }
   template <class T>
   void bytes(const T* from, std::size_t size) {
     if (size != 0) std::memcpy(body_, from, size);
@@ -129,9 +149,7 @@ class Writer : public Pass {
   // As a buffer, so that its reader finds it aligned.
   template <class T, std::size_t Extent>
   void array(std::span<T, Extent> from) {
-    buffer<std::remove_const_t<T>> copy(from.size());
-    if (!from.empty()) std::memcpy(static_cast<void*>(copy.mutable_data()), from.data(), from.size_bytes());
-    add_buffer<std::remove_const_t<T>>(Access::share(copy, true));
+    add_buffer<std::remove_const_t<T>>(Access::share(detail::buffer_of(std::span<const T>(from)), true));
   }
 
  private:
@@ -171,6 +189,27 @@ bool lies_within(const Part& part, const Whole& whole) {
 }
 
 template <class Sink, class T>
+void encode(Sink& sink, const T& value);
+
+// Writes one sequence, which has the elements of all of `pieces`.
+template <class Sink, class Piece, std::size_t Extent>
+void encode_sequence(Sink& sink, std::span<const Piece, Extent> pieces) {
+  using Element = typename Piece::value_type;
+  std::uint64_t count = 0;
+  for (const Piece& piece : pieces) count += piece.size();
+  detail::encode(sink, count);
+  if constexpr (FlatElement<Element>) {
+    static constexpr std::array<char, most_alignment> zeros{};
+    sink.bytes(zeros.data(), padding_before<Element>(count, sink.offset()));
+    for (const Piece& piece : pieces) sink.bytes(piece.data(), piece.size() * sizeof(Element));
+  } else {
+    for (const Piece& piece : pieces) {
+      for (const auto& element : piece) detail::encode<Sink, Element>(sink, element);
+    }
+  }
+}
+
+template <class Sink, class T>
 void encode(Sink& sink, const T& value) {
   static_assert(alignof(T) <= most_alignment,
                 "troth: a value cannot be aligned to over 64 bytes; lower its alignas");
@@ -205,14 +244,10 @@ void encode(Sink& sink, const T& value) {
     sink.array(value);
   } else if constexpr (is_a<T, any>) {
     value.write(sink);
-  } else if constexpr (Sequence<T> || is_array<T>) {
-    using Element = std::remove_cv_t<typename T::value_type>;
-    if constexpr (Sequence<T>) detail::encode(sink, std::uint64_t{value.size()});
-    if constexpr (is_flat<Element>() && !std::is_same_v<Element, bool>) {
-      sink.bytes(value.data(), value.size() * sizeof(Element));
-    } else {
-      for (const auto& element : value) detail::encode<Sink, Element>(sink, element);
-    }
+  } else if constexpr (Sequence<T>) {
+    detail::encode_sequence(sink, std::span<const T, 1>(&value, 1));
+  } else if constexpr (is_array<T>) {
+    for (const auto& element : value) detail::encode(sink, element);
   } else if constexpr (Sorted<T>) {
     detail::encode(sink, std::uint64_t{value.size()});
     for (const auto& element : value) detail::encode(sink, element);
@@ -274,7 +309,8 @@ class Reader {
  public:
   // The only reader of a task's arguments `consumes` their handles. A value's readers share them.
   Reader(Parcel& from, bool consumes, bool borrows = false)
-      : body_(from.body, from.body_bytes),
+      : start_(from.body),
+        body_(from.body, from.body_bytes),
         handles_(from.handles()),
         slices_(from.buffers()),
         consumes_(consumes),
@@ -290,6 +326,15 @@ class Reader {
   std::span<const std::byte> take(std::size_t size) {
     expect(size <= body_.size());
     return std::exchange(body_, body_.subspan(size)).first(size);
+  }
+  // The bytes of a whole sequence's elements.
+  template <FlatElement Element>
+  std::span<const std::byte> take_elements() {
+    std::uint64_t count = 0;
+    std::memcpy(&count, take(sizeof count).data(), sizeof count);
+    expect_elements(count, sizeof(Element));
+    take(padding_before<Element>(count, body_.data() - start_));
+    return take(count * sizeof(Element));
   }
   // Checks a length before anything is allocated for it.
   void expect_elements(std::size_t count, std::size_t least_bytes_each) const {
@@ -341,6 +386,7 @@ class Reader {
     return first;
   }
 
+  const std::byte* start_;
   std::span<const std::byte> body_;
   std::span<Handle> handles_;
   std::span<Slice> slices_;
@@ -407,13 +453,10 @@ template <class T>
 }
 
 template <class T>
-T decode_sequence(Reader& reader) {
+T sequence_from(std::span<const std::byte> bytes) {
   using Element = typename T::value_type;
-  const auto count = decode<std::uint64_t>(reader);
+  const std::size_t count = bytes.size() / sizeof(Element);
   T sequence;
-  if constexpr (is_flat<Element>() && !std::is_same_v<Element, bool>) {
-    reader.expect_elements(count, sizeof(Element));
-    const std::span<const std::byte> bytes = reader.take(count * sizeof(Element));
     if (bytes.size() >= large_copy_bytes) {
       sequence.reserve(count);
       expect_large_copy(sequence.data(), bytes.size());
@@ -434,12 +477,22 @@ T decode_sequence(Reader& reader) {
       for (std::size_t i = sequence.size(); i < count; ++i)
         sequence.push_back(from_bytes<Element>(bytes.data() + i * sizeof(Element)));
     }
+  return sequence;
+}
+
+template <class T>
+T decode_sequence(Reader& reader) {
+  using Element = typename T::value_type;
+  if constexpr (FlatElement<Element>) {
+    return sequence_from<T>(reader.take_elements<Element>());
   } else {
+    const auto count = decode<std::uint64_t>(reader);
     reader.expect_elements(count, 0);
+    T sequence;
     sequence.reserve(std::min<std::size_t>(count, 4096));
     for (std::size_t i = 0; i < count; ++i) sequence.push_back(decode<Element>(reader));
+    return sequence;
   }
-  return sequence;
 }
 
 template <class T>

@@ -10,6 +10,7 @@ namespace troth::detail {
 struct Decoded {
   void (*destroy)(Decoded*);
   Decoded* next_dropped = nullptr;
+  const void* object = nullptr;  // what it holds, or keeps a share of
 };
 
 // Stands for the decoded value of a future that has no reference of its own, and so is never awaited.
@@ -24,7 +25,9 @@ struct DecodedAs : Decoded {
   static DecodedAs* create(const Make& make) {
     void* memory = allocate(sizeof(DecodedAs));
     try {
-      return new (memory) DecodedAs{{&destroy_this}, make()};
+      auto* const made = new (memory) DecodedAs{{&destroy_this}, make()};
+      made->object = std::addressof(made->value);
+      return made;
     } catch (...) {
       deallocate(memory, sizeof(DecodedAs));
       throw;

@@ -5,8 +5,8 @@
 #include <exception>
 #include <optional>
 
-#include "troth/detail/codec.hpp"
 #include "troth/detail/decoded.hpp"
+#include "troth/detail/sharing.hpp"
 
 namespace troth::detail {
 
@@ -77,17 +77,24 @@ struct ValueAwaiter : FutureAwaiter<ValueAwaiter<T>> {
   Result<T> result;
 };
 
-// Gives a reference to a copy that the future keeps.
+// Gives a reference to a copy that the future keeps, and may share with others.
 template <class T>
 struct ReferenceAwaiter : FutureAwaiter<ReferenceAwaiter<T>> {
   ReferenceAwaiter(Cell* cell, Decoded*& slot) : FutureAwaiter<ReferenceAwaiter>(cell), kept(&slot) {}
 
   bool await_ready() {
     if (this->is_empty()) return false;  // a future that was moved into a spawn still has its copy
-    if (*kept != nullptr) result.value = &static_cast<DecodedAs<T>*>(*kept)->value;
+    if (*kept != nullptr) result.value = static_cast<const T*>((*kept)->object);
     return *kept != nullptr;
   }
   void read(Parcel& value) {
+    if constexpr (Keepable<T>) {
+      if (auto shared = *kept == nullptr ? keep_shared<T>(awaited_input, value) : nullptr) {
+        const T* const object = shared.get();
+        *kept = DecodedAs<decltype(shared)>::create([&] { return std::move(shared); });
+        (*kept)->object = object;
+      }
+    }
     if (*kept == nullptr) *kept = DecodedAs<T>::create([&] { return decode_value<T>(value); });
     await_ready();
   }

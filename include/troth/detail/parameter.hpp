@@ -1,112 +1,19 @@
 // Reads a task's arguments back, as argument.hpp wrote them. What is kept for a parameter depends on how it
 // is taken:
 //
-//   T, or anything in a coroutine   its own T, which takes over the buffers of a value that nobody else can
-//   read const T& with a `view` hook     a view of the parcel's own bytes const T& that may be large      a
-//   copy that the tasks of this process share, if many read it any other const T&              its own T,
-//   which borrows the parcel's buffers and futures
+// - A T is its own, and takes over the buffers of a value that nobody else can read.
+// - A plain task's const T& views the parcel's own bytes, if T is a vector of flat elements or has a `view` hook.
+// - Any other const T& that may be large is a copy that the tasks of this process share, if many read it.
+// - The rest are their own too. A plain task's borrow the parcel's buffers and futures.
 #pragma once
 
 #include "troth/detail/argument.hpp"
+#include "troth/detail/sharing.hpp"
 
 namespace troth::detail {
 
-// Below this, decoding costs about as much as finding a shared copy.
-inline constexpr std::size_t least_shared_bytes = 1024;
-
-struct AnyContainer {
-  template <class T>
-  static constexpr bool passes = Sequence<T> || Sorted<T> || Saved<T>;
-};
-struct AnySorted {
-  template <class T>
-  static constexpr bool passes = Sorted<T>;
-};
-struct AnySaved {
-  template <class T>
-  static constexpr bool passes = Saved<T>;
-};
-
-// One reader of it might change what another sees.
-struct AnyChangeable {
-  template <class T>
-  static consteval bool test() {
-    if constexpr (Struct<T>) {
-      return DescriptionOf<T>::has_mutable;
-    } else if constexpr (Declared<T>) {
-      return !requires { requires value_traits<T>::shareable; };
-    } else {
-      return is_a<T, any>;
-    }
-  }
-  template <class T>
-  static constexpr bool passes = test<T>();
-};
-
-template <class T>
-concept HoldsReferences = holds<Any<future>, T> || holds<Any<buffer>, T>;
-
-// Moving it copies its futures or buffers, as it does if it has const members or declares a destructor.
-struct AnyCopiedByMoving {
-  template <class T>
-  static consteval bool test() {
-    if constexpr (is_a<T, std::pair>) {  // a map's key is const
-      return (std::is_const_v<typename T::first_type> &&
-              HoldsReferences<std::remove_cv_t<typename T::first_type>>) ||
-             (std::is_const_v<typename T::second_type> &&
-              HoldsReferences<std::remove_cv_t<typename T::second_type>>);
-    } else {
-      return HoldsReferences<T> && !std::is_nothrow_move_constructible_v<T>;
-    }
-  }
-  template <class T>
-  static constexpr bool passes = test<T>();
-};
-
-// A shared copy may outlive its value, so it must own no reference. A hook's futures and buffers do, and so
-// do copies of borrowed ones.
-template <class T>
-concept Shareable =
-    (holds<AnyContainer, T> || sizeof(T) >= least_shared_bytes) && !holds<AnyChangeable, T> &&
-    !holds<Any<promise>, T> && !(holds<AnySaved, T> && HoldsReferences<T>)&&!holds<AnyCopiedByMoving, T>;
-
-// Gives the any that T's encoding begins with, if the rest is flat or buffers. That alone can then tell
-// whether a T may be shared.
-template <class T>
-auto leading_any() {
-  if constexpr (is_a<T, any>) {
-    return std::type_identity<T>{};
-  } else if constexpr (Struct<T> && holds<Any<any>, T>) {
-    return []<class First, class... Rest>(TypeList<First, Rest...>) {
-      if constexpr (((is_flat<Rest>() || is_a<Rest, buffer>)&&...)) return leading_any<First>();
-    }(MemberTypes<T>{});
-  }
-}
-template <class T>
-concept LedByAny = !std::is_void_v<decltype(leading_any<T>())>;
-
-// About what a decoded copy of the value takes, or 0 if it is not worth sharing.
-template <class T, bool AsksAny = LedByAny<T>>
-std::size_t shared_bytes(Parcel& value) {
-  if constexpr (AsksAny) {
-    return decltype(leading_any<T>())::type::shared_bytes(value);
-  } else {
-    const std::size_t bytes = holds<AnySaved, T> ? value.total_bytes : value.body_bytes;
-    constexpr std::size_t growth = holds<AnySorted, T> ? 4 : 1;  // roughly, for the nodes of a tree
-    return bytes < least_shared_bytes ? 0 : growth * bytes;
-  }
-}
-
 template <class T>
 concept Viewable = Saved<T> && requires { typename value_traits<T>::view; };
-
-template <class T>
-struct OwnOrShared {
-  std::optional<T> own;
-  const T* shared = nullptr;
-
-  [[nodiscard]] const T& get() const { return own ? *own : *shared; }
-};
 
 class ArgumentReader {
  public:
@@ -120,6 +27,10 @@ class ArgumentReader {
     const auto passing = decode<Passing>(reader_);
     if constexpr (borrows && Viewable<T>) {
       return view<T>(passing);
+    } else if constexpr (borrows && ReadableInPlace<T>) {
+      return in_place<T>(passing);
+    } else if constexpr (std::is_lvalue_reference_v<Parameter> && InCoroutine && Keepable<T>) {
+      return kept<T>(passing);
     } else if constexpr (borrows && (Shareable<T> || LedByAny<T>)) {
       if (const T* const shared = passing == Passing::future ? shared_input<T>() : nullptr)
         return OwnOrShared<T>{std::nullopt, shared};
@@ -172,11 +83,25 @@ class ArgumentReader {
   const T* shared_input() {
     const std::size_t bytes = shared_bytes<T>(*inputs_[position_]);
     if (bytes == 0) return nullptr;
-    const void* const shared = share_input(position_, bytes, [](Parcel& from) -> std::shared_ptr<const void> {
-      return std::make_shared<T>(decode_value<T>(from, true));
-    });
+    const void* const shared = share_input(position_, bytes, &decode_to_share<T>);
     if (shared != nullptr) next_input();
     return static_cast<const T*>(shared);
+  }
+
+  template <class T>
+  OwnOrKept<T> kept(Passing passing) {
+    auto shared = passing == Passing::future ? keep_shared<T>(position_, *inputs_[position_]) : nullptr;
+    if (shared == nullptr) return {std::optional<T>(std::in_place, own<T, false>(passing))};
+    next_input();
+    return {std::nullopt, std::move(shared)};
+  }
+
+  template <class T>
+  VectorInPlace<T> in_place(Passing passing) {
+    if (passing == Passing::value) return VectorInPlace<T>(reader_);
+    if (passing == Passing::each_future) return VectorInPlace<T>(own<T, true>(passing));
+    Reader reader(next_input(), false);
+    return VectorInPlace<T>(reader);
   }
 
   template <class T>

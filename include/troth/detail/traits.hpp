@@ -167,6 +167,10 @@ consteval bool is_flat() {
   }
 }
 
+// A sequence of these is encoded as its bytes.
+template <class T>
+concept FlatElement = is_flat<T>() && !std::is_same_v<T, bool>;
+
 struct AnyAsBytes {
   template <class T>
   static constexpr bool passes = AsBytes<T>;

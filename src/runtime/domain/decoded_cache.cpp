@@ -13,6 +13,7 @@ constexpr std::size_t most_recent = 16;
 constexpr Duration least_lifetime = std::chrono::milliseconds(200);
 constexpr int lifetime_in_decodings = 20;
 constexpr std::size_t share_of_budget = 8;
+constexpr Duration patience_each_byte{5};
 
 bool is_tight(const Budget& budget) { return budget.used() + budget.decoded_bytes() > budget.tight(); }
 
@@ -49,6 +50,15 @@ DecodedCache::Copy DecodedCache::find_or_decode(Domain& domain, const Address& a
   if (!empty() && (budget.decoded_bytes() + bytes > budget.limit() / share_of_budget || is_tight(budget)))
     return nullptr;
 
+  // A hook may throw or wait, so the others wait only for about as long as any decoding should take.
+  for (Instant time = now;; time = domain.clock.now()) {
+    std::unique_lock hold(lock_);
+    if (Copy copy = find()) return copy;
+    const auto [awaited, is_first] = awaited_until_.try_emplace(key, time + bytes * patience_each_byte);
+    if (is_first || time >= awaited->second) break;
+    hold.unlock();
+    domain.clock.sleep((time - now) / 16 + std::chrono::microseconds(1));
+  }
   std::shared_ptr<const void> value = decoder(parcel);
   const std::span<const std::byte> tables = tables_of(parcel);
   Copy made = std::make_shared<DecodedCopy>(
@@ -60,6 +70,7 @@ DecodedCache::Copy DecodedCache::find_or_decode(Domain& domain, const Address& a
                   std::max(least_lifetime, lifetime_in_decodings * (domain.clock.now() - now))});
   Copy replaced;  // it is destroyed after the lock is released
   const std::lock_guard hold(lock_);
+  awaited_until_.erase(key);
   if (Copy first = find()) return first;
   replaced = std::exchange(entries_[key], Entry{made, now}).copy;
   const std::size_t growth = bytes - (replaced != nullptr ? replaced->charged_bytes : 0);
@@ -86,13 +97,13 @@ void DecodedCache::sweep(Domain& domain, Instant now) {
 RecentCopies::RecentCopies(Domain& domain)
     : domain_(domain), cache_(domain.attempt.decoded->of(domain.index)) {}
 
-const void* RecentCopies::find(const Address& address, Parcel& parcel, std::size_t bytes,
+const DecodedCache::Copy* RecentCopies::find(const Address& address, Parcel& parcel, std::size_t bytes,
                                detail::Decoder decoder) {
   for (const DecodedCache::Copy& copy : std::span(copies_).last(std::min(copies_.size(), most_recent))) {
-    if (copy->serves(address, decoder, parcel)) return copy->value.get();
+    if (copy->serves(address, decoder, parcel)) return &copy;
   }
   DecodedCache::Copy copy = cache_.find_or_decode(domain_, address, parcel, bytes, decoder);
-  return copy != nullptr ? copies_.emplace_back(std::move(copy))->value.get() : nullptr;
+  return copy != nullptr ? &copies_.emplace_back(std::move(copy)) : nullptr;
 }
 
 void RecentCopies::age() {

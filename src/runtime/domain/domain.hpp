@@ -98,6 +98,13 @@ struct KindRecord {
   std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};
+
+  // For a kind that starts a parallel loop: what has run since the last start, and what was decided then.
+  struct Loops {
+    std::atomic<std::uint64_t> indices{0};
+    std::atomic<std::uint64_t> nanoseconds{0};
+    std::atomic<std::uint32_t> most_merged{0};
+  } loops;
 };
 
 using WatchedTasks = SharedSet<ThreadContext, Task*>;

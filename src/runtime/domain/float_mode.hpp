@@ -20,6 +20,8 @@ class FloatMode {
     return mode;
   }
 
+  friend bool operator==(const FloatMode&, const FloatMode&) = default;
+
   [[nodiscard]] FloatMode without_flags() const {
     FloatMode mode = *this;
     mode.sse_ = (sse_ & ~flags) | inexact;

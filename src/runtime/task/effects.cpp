@@ -364,20 +364,22 @@ void Worker::return_future(Cell* cell) {
   returned_future_ = cell;
 }
 
-void Worker::return_exception(const std::exception_ptr& thrown) {
+void Worker::return_exception(const std::exception_ptr& thrown, const TaskSpec& blamed) {
   discard_outcome();
   std::string message;
   try {
     std::rethrow_exception(thrown);
+  } catch (const BlamedError& passed) {
+    return return_exception(passed.thrown, passed.task);
   } catch (const PassedError& passed) {
     returned_value_ = retain(passed.failure());
     return note_caught(*returned_value_, -1);
   } catch (const user_error& for_user) {
     message = for_user.what();
   } catch (const std::exception& own) {
-    message = std::string(own.what()) + "; thrown for " + describe(task_->spec);
+    message = std::string(own.what()) + "; thrown for " + describe(blamed);
   } catch (...) {
-    message = "an exception that is no std::exception; thrown for " + describe(task_->spec);
+    message = "an exception that is no std::exception; thrown for " + describe(blamed);
   }
   // The job may fail of this on another machine, which knows nothing of the cause.
   if (const char* const misuse = domain().attempt.misuse_of_input()) message = misuse;

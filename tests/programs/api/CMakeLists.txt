@@ -3,7 +3,7 @@ link_libraries(troth::troth)
 
 add_executable(api_cases main.cpp await_cases.cpp blocked_cases.cpp conversion_cases.cpp error_cases.cpp hint_cases.cpp
                          pattern_cases.cpp random_cases.cpp reclamation_cases.cpp sharing_cases.cpp task_cases.cpp value_cases.cpp)
-target_sources(api_cases PRIVATE memo_cases.cpp)
+target_sources(api_cases PRIVATE loop_cases.cpp memo_cases.cpp)
 set(TROTH_TYPES_SEED 1 CACHE STRING "The seed of the types that api_types sends")
 add_custom_command(OUTPUT type_cases.cpp DEPENDS generate_types.py
   COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/generate_types.py ${TROTH_TYPES_SEED} 32 type_cases.cpp)

@@ -38,13 +38,55 @@ namespace {
 long look_up(const Counted& counted, long key) { return std::stol(counted.table.at(key)); }
 long loads_here() { return Counted::loads; }
 
-CASE(readers_by_const_reference_share_a_copy) {
+task<long> await_and_look_up(future<Counted> value, long key) {
+  const Counted& counted = co_await value;
+  co_return look_up(counted, co_await spawn<same<long>>(key));
+}
+
+task<long> look_up_later(const Counted& counted, long key) {
+  co_return look_up(counted, co_await spawn<same<long>>(key));
+}
+
+template <auto Read>
+task<> expect_a_shared_copy() {
   const long before = co_await spawn<loads_here>(on(1));
   const future<Counted> value = ready(Counted{table_of(0)});
   std::vector<future<long>> found;
-  for (long i = 0; i < 1000; ++i) found.push_back(spawn<look_up>(on(1), value, i % 200));
+  for (long i = 0; i < 1000; ++i) found.push_back(spawn<Read>(on(1), value, i % 200));
   expect_equal(co_await spawn<sum>(found), 5 * 199 * 100);
   expect(co_await spawn<loads_here>(on(1)) - before < 50);
+}
+
+CASE(readers_by_const_reference_share_a_copy) {
+  co_await expect_a_shared_copy<look_up>();
+  co_await expect_a_shared_copy<await_and_look_up>();
+  co_await expect_a_shared_copy<look_up_later>();
+}
+
+struct alignas(64) Wide {
+  std::array<long, 8> words;
+  friend bool operator==(const Wide&, const Wide&) = default;
+};
+
+template <class T>
+bool lie_together(const std::vector<T>& one, const std::vector<T>& again, const std::vector<T>& given) {
+  const auto is_aligned = [](const std::vector<T>& elements) {
+    return reinterpret_cast<std::uintptr_t>(elements.data()) % std::max<std::size_t>(16, alignof(T)) == 0;
+  };
+  expect(is_aligned(one) && is_aligned(given) && one == given && std::vector<T>(again) == given);
+  return one.data() == again.data();
+}
+
+CASE(a_large_vector_is_read_in_place) {
+  for (const std::size_t count : {1024, 1025, 20'000}) {
+    const std::vector<char> letters(count, 'x');
+    const std::vector<Wide> wides(count, {{1, 2, 3}});
+    const auto read = [count](const auto& vector) {
+      const auto value = ready(vector);
+      return spawn<lie_together<std::ranges::range_value_t<decltype(vector)>>>(on(count), value, value, vector);
+    };
+    expect(co_await read(letters) && co_await read(wides));
+  }
 }
 
 struct Indexed {
