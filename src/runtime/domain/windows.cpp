@@ -111,7 +111,13 @@ Locator Windows::locator_of(std::uint32_t slot) const {
   return {slot, static_cast<std::uint16_t>(self_), static_cast<std::uint16_t>(attaches >> 32)};
 }
 
-Locator Windows::own(std::uint32_t cell_slot) const { return locator_of(own_slot(cell_slot)); }
+Locator Windows::own(std::uint32_t cell_slot) const {
+  // This changes nothing. But a page that is read first faults again at its first write, and that stops every
+  // core of the process.
+  std::uint64_t unused = 0;
+  (*this)[{WindowId::homes, own_slot(cell_slot)}][Field::attaches].compare_exchange_strong(unused, 0);
+  return locator_of(own_slot(cell_slot));
+}
 
 void Windows::occupy(Locator locator, std::uint32_t cell_slot) {
   // Readers of a leased window may have come first.
