@@ -136,7 +136,8 @@ struct [[gnu::visibility("hidden")]] Loop {
   }
 
   static void append(Results& results, std::int64_t begin, std::int64_t end, const Shared&... shared) {
-    if (detail::writes_nothing<Body, Index, const Shared&...>() && append_at_once(results, begin, end, shared...))
+    if (detail::writes_nothing<Body, Index, const Shared&...>() &&
+        append_at_once(results, begin, end, shared...))
       return;
     for (std::int64_t index = begin; index < end; ++index) {
       detail::begin_call(index, results);
@@ -144,13 +145,15 @@ struct [[gnu::visibility("hidden")]] Loop {
     }
   }
 
-  static bool append_at_once(Results& results, std::int64_t begin, std::int64_t end, const Shared&... shared) {
+  static bool append_at_once(Results& results, std::int64_t begin, std::int64_t end,
+                             const Shared&... shared) {
     detail::begin_call(begin);
     if constexpr (FlatElement<Readable<Result>> && std::is_trivial_v<Result> && std::semiregular<Result>) {
       // Unlike push_back, this can use vector instructions.
       results.resize(results.size() + (end - begin));
       Result* out = std::to_address(results.end()) - (end - begin);
-      for (std::int64_t index = begin; index < end; ++index) *out++ = Body(static_cast<Index>(index), shared...);
+      for (std::int64_t index = begin; index < end; ++index)
+        *out++ = Body(static_cast<Index>(index), shared...);
     } else {
       for (std::int64_t index = begin; index < end; ++index) append_one(results, index, shared...);
     }
@@ -277,7 +280,8 @@ struct [[gnu::visibility("hidden")]] Reduction {
                              const Shared&... shared) {
     using Outcome = std::variant<Total, future<Total>>;
     const auto future_of = [](Outcome outcome) {
-      return outcome.index() == 0 ? troth::ready(std::get<0>(std::move(outcome))) : std::get<1>(std::move(outcome));
+      return outcome.index() == 0 ? troth::ready(std::get<0>(std::move(outcome)))
+                                  : std::get<1>(std::move(outcome));
     };
     const auto walk = [&](const auto& self, std::int64_t from, std::int64_t to) -> Outcome {
       if (pace.stride() == 0) return Outcome(std::in_place_index<1>, leave(from, to));
@@ -289,8 +293,10 @@ struct [[gnu::visibility("hidden")]] Reduction {
       Outcome left = self(self, from, middle_of(from, to));
       Outcome right = self(self, middle_of(from, to), to);
       if (right.index() == 1)
-        return Outcome(std::in_place_index<1>, join_later(future_of(std::move(left)), std::get<1>(std::move(right))));
-      return Outcome(std::in_place_index<0>, join(std::get<0>(std::move(left)), std::get<0>(std::move(right))));
+        return Outcome(std::in_place_index<1>,
+                       join_later(future_of(std::move(left)), std::get<1>(std::move(right))));
+      return Outcome(std::in_place_index<0>,
+                     join(std::get<0>(std::move(left)), std::get<0>(std::move(right))));
     };
     return future_of(walk(walk, pace.next(), end));
   }
@@ -309,7 +315,8 @@ struct [[gnu::visibility("hidden")]] Reduction {
       static constexpr auto trees = []<std::int64_t... More>(std::integer_sequence<std::int64_t, More...>) {
         return std::array{&unrolled<least_unrolled + More>...};
       }(std::make_integer_sequence<std::int64_t, least_unrolled + 1>{});
-      if (count >= least_unrolled && count <= 2 * least_unrolled) return trees[count - least_unrolled](begin, shared...);
+      if (count >= least_unrolled && count <= 2 * least_unrolled)
+        return trees[count - least_unrolled](begin, shared...);
     }
     if (count == 1) return unrolled<1>(begin, shared...);
     Total left = at_once(begin, count / 2, shared...);

@@ -136,8 +136,9 @@ class [[gnu::visibility("hidden")]] Spawner {
 };
 
 template <auto Function, class Returned, class... Parameters>
-const std::uint32_t Spawner<Function, Returned, Parameters...>::kind =
-    register_kind({&invoke, name_of<Function>(), is_a<Returned, task>, is_a<Result, future>, std::is_void_v<typename Future::value_type> ? nullptr : &has_small_values<typename Future::value_type>});
+const std::uint32_t Spawner<Function, Returned, Parameters...>::kind = register_kind(
+    {&invoke, name_of<Function>(), is_a<Returned, task>, is_a<Result, future>,
+     std::is_void_v<typename Future::value_type> ? nullptr : &has_small_values<typename Future::value_type>});
 
 template <class Returned, class Class, class... Parameters>
 auto as_free_function(Returned (Class::*)(Parameters...) const) -> Returned (*)(const Class&, Parameters...);

@@ -33,7 +33,8 @@ Program program_of_loops() {
 
 TEST(Loop, OfBriefTermsIsTwoTasksFromItsSecondTime) {
   constexpr std::uint64_t first = 4 * loop_terms - 2;
-  run_seeds(3, {.domains = 1, .shape = {1, 4}}, program_of<loops_of<50, 50>>(4 * loop_sum, 1 + 2 * (first + 2) + 2));
+  run_seeds(3, {.domains = 1, .shape = {1, 4}},
+            program_of<loops_of<50, 50>>(4 * loop_sum, 1 + 2 * (first + 2) + 2));
 }
 
 TEST(Loop, ThatHasBecomeSlowStillUsesEveryWorker) {

@@ -38,7 +38,7 @@ struct TaskKind {
   void (*invoke)(Invocation);
   std::string_view name;
   bool coroutine = false;
-  bool forwards = false;  // it returns a future
+  bool forwards = false;            // it returns a future
   bool (*gives_small)() = nullptr;  // as Handle::is_small, unless it returns nothing
   // Set if this is no task but a type that a troth::any holds, which every node must number alike too.
   const void* type = nullptr;

@@ -457,26 +457,26 @@ T sequence_from(std::span<const std::byte> bytes) {
   using Element = typename T::value_type;
   const std::size_t count = bytes.size() / sizeof(Element);
   T sequence;
-    if (bytes.size() >= large_copy_bytes) {
-      sequence.reserve(count);
-      expect_large_copy(sequence.data(), bytes.size());
+  if (bytes.size() >= large_copy_bytes) {
+    sequence.reserve(count);
+    expect_large_copy(sequence.data(), bytes.size());
+  }
+  // Making the elements from the bytes spares a pass that clears them first.
+  if constexpr (std::copyable<Element>) {
+    if (reinterpret_cast<std::uintptr_t>(bytes.data()) % alignof(Element) == 0) {
+      const auto* const first = reinterpret_cast<const Element*>(bytes.data());
+      sequence.assign(first, first + count);
     }
-    // Making the elements from the bytes spares a pass that clears them first.
-    if constexpr (std::copyable<Element>) {
-      if (reinterpret_cast<std::uintptr_t>(bytes.data()) % alignof(Element) == 0) {
-        const auto* const first = reinterpret_cast<const Element*>(bytes.data());
-        sequence.assign(first, first + count);
-      }
+  }
+  if constexpr (std::default_initializable<Element>) {
+    if (sequence.size() != count) {
+      sequence.resize(count);
+      std::memcpy(static_cast<void*>(sequence.data()), bytes.data(), bytes.size());
     }
-    if constexpr (std::default_initializable<Element>) {
-      if (sequence.size() != count) {
-        sequence.resize(count);
-        std::memcpy(static_cast<void*>(sequence.data()), bytes.data(), bytes.size());
-      }
-    } else {
-      for (std::size_t i = sequence.size(); i < count; ++i)
-        sequence.push_back(from_bytes<Element>(bytes.data() + i * sizeof(Element)));
-    }
+  } else {
+    for (std::size_t i = sequence.size(); i < count; ++i)
+      sequence.push_back(from_bytes<Element>(bytes.data() + i * sizeof(Element)));
+  }
   return sequence;
 }
 

@@ -84,7 +84,8 @@ struct [[gnu::visibility("hidden")]] Halving {
     constexpr std::int64_t usual_tasks = 4096;
     constexpr std::int64_t least_strides = 64;
     const std::int64_t count = std::max(begin, end) - begin;
-    LoopPart all{begin, begin + count, grain > 0 ? grain : 1 + count / usual_tasks, 1 + count / least_strides, plan_loop()};
+    LoopPart all{begin, begin + count, grain > 0 ? grain : 1 + count / usual_tasks, 1 + count / least_strides,
+                 plan_loop()};
     // The names of what a call spawns follow from its task's.
     if (grain > 0 || Work::gives_futures) all.loop.most_merged = 0;
     return halve(all, shared...);

@@ -1,7 +1,7 @@
 // Each call in a loop starts in the floating-point mode that a task does, so that the grain changes nothing.
 //
-// Setting that mode costs ten times as much as a simple term. So calls that write no memory go without, and are
-// made again with it if the mode or its flags then turn out to have changed. See journal/loops.md.
+// Setting that mode costs ten times as much as a simple term. So calls that write no memory go without, and
+// are made again with it if the mode or its flags then turn out to have changed. See journal/loops.md.
 #pragma once
 
 #include "troth/detail/calls.hpp"
@@ -33,8 +33,8 @@ template <class T>
   return value;
 }
 
-// Whether the compiler has proved that Function writes no memory but its own, with any operands. It then knows
-// that a byte which could be any other is unchanged after a call. The call is never made.
+// Whether the compiler has proved that Function writes no memory but its own, with any operands. It then
+// knows that a byte which could be any other is unchanged after a call. The call is never made.
 template <auto Function, class... Operands>
 [[gnu::noinline]] bool writes_nothing() {
 #ifdef __clang__

@@ -2,7 +2,8 @@
 // is taken:
 //
 // - A T is its own, and takes over the buffers of a value that nobody else can read.
-// - A plain task's const T& views the parcel's own bytes, if T is a vector of flat elements or has a `view` hook.
+// - A plain task's const T& views the parcel's own bytes, if T is a vector of flat elements or has a `view`
+// hook.
 // - Any other const T& that may be large is a copy that the tasks of this process share, if many read it.
 // - The rest are their own too. A plain task's borrow the parcel's buffers and futures.
 #pragma once

@@ -135,7 +135,9 @@ class VectorInPlace {
       own_.emplace(sequence_from<T>(bytes));
   }
 
-  [[nodiscard]] const T& get() const { return own_ ? *own_ : *std::launder(reinterpret_cast<const T*>(view_.data())); }
+  [[nodiscard]] const T& get() const {
+    return own_ ? *own_ : *std::launder(reinterpret_cast<const T*>(view_.data()));
+  }
 
  private:
   std::optional<T> own_;

@@ -102,8 +102,8 @@ class Reservation {
   const std::uint32_t thread_;
   // Two of these are cleared by one store, which took a twentieth of an empty task where it crossed a page.
   alignas(32) std::size_t allocated_bytes_ = 0;  // by the running segment
-  std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
-  std::size_t tiny_bytes_ = 0;       // of values under least_foreseen_bytes, and not yet in allocated_bytes_
+  std::size_t locked_bytes_ = 0;  // the last that it took without room; see wait_outside_lock()
+  std::size_t tiny_bytes_ = 0;    // of values under least_foreseen_bytes, and not yet in allocated_bytes_
   std::uint32_t paced_kind_ = no_kind;  // its tasks ask for room for their spawns before they start
   std::uint32_t spawns_ = 0;            // by all of this worker's tasks
   std::uint32_t spawns_before_ = 0;     // the running segment

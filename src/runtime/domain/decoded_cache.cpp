@@ -98,7 +98,7 @@ RecentCopies::RecentCopies(Domain& domain)
     : domain_(domain), cache_(domain.attempt.decoded->of(domain.index)) {}
 
 const DecodedCache::Copy* RecentCopies::find(const Address& address, Parcel& parcel, std::size_t bytes,
-                               detail::Decoder decoder) {
+                                             detail::Decoder decoder) {
   for (const DecodedCache::Copy& copy : std::span(copies_).last(std::min(copies_.size(), most_recent))) {
     if (copy->serves(address, decoder, parcel)) return &copy;
   }

@@ -49,7 +49,7 @@ class DecodedCache {
   };
 
   SpinLock lock_;
-  boost::unordered_flat_map<std::uint64_t, Entry> entries_;  // by a hash of the address and the size
+  boost::unordered_flat_map<std::uint64_t, Entry> entries_;          // by a hash of the address and the size
   boost::unordered_flat_map<std::uint64_t, Instant> awaited_until_;  // the copies that are being made
   std::atomic<std::size_t> bytes_{0};
   std::array<std::atomic<std::uint32_t>, 1024> seen_{};
@@ -74,7 +74,8 @@ class RecentCopies {
   explicit RecentCopies(Domain& domain);
 
   // Null, or valid until the next call. The copy itself lasts until the task ends.
-  const DecodedCache::Copy* find(const Address& address, Parcel& parcel, std::size_t bytes, detail::Decoder decoder);
+  const DecodedCache::Copy* find(const Address& address, Parcel& parcel, std::size_t bytes,
+                                 detail::Decoder decoder);
   // A brief task would be slowed by a look at the clock.
   void after_task(bool brief) {
     if (!cache_.empty() && (!brief || ++brief_tasks_ % 64 == 0)) [[unlikely]] {

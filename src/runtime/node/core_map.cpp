@@ -24,8 +24,8 @@ void CoreMap::Tenant::leave() {
 bool CoreMap::Tenant::try_take(std::uint32_t cpu, Instant now) {
   const Core& core = map_.at(cpu);
   const std::uint32_t mark = core.mark.load();
-  const bool may = mark == mark_ ||
-                   (is_at_home(cpu) && (mark == 0 || now - core.seen_at.load() > sighting_lifetime));
+  const bool may =
+      mark == mark_ || (is_at_home(cpu) && (mark == 0 || now - core.seen_at.load() > sighting_lifetime));
   if (may) take(cpu, now);
   return may;
 }

@@ -1,9 +1,9 @@
 // Which of a domain's workers was last seen on each CPU, so that two do not stay on one.
 //
-// The kernel often wakes a thread on its waker's core, and may leave both there for a second while other cores
-// are idle. Each wait for the other then lasts a whole spin. So a worker that finds its core taken moves to a
-// free one, as does one that has strayed from its NUMA node. It is not pinned there, since other jobs may share
-// the cores, and what a task starts inherits its mask. See journal/workers-on-one-core.md.
+// The kernel often wakes a thread on its waker's core, and may leave both there for a second while other
+// cores are idle. Each wait for the other then lasts a whole spin. So a worker that finds its core taken
+// moves to a free one, as does one that has strayed from its NUMA node. It is not pinned there, since other
+// jobs may share the cores, and what a task starts inherits its mask. See journal/workers-on-one-core.md.
 #pragma once
 
 #include <atomic>
@@ -49,7 +49,9 @@ class CoreMap {
     std::atomic<Instant> seen_at;
   };
 
-  [[nodiscard]] Core& at(std::uint32_t cpu) const { return reinterpret_cast<Core*>(cores_.bytes().data())[cpu]; }
+  [[nodiscard]] Core& at(std::uint32_t cpu) const {
+    return reinterpret_cast<Core*>(cores_.bytes().data())[cpu];
+  }
 
   memory::Mapping cores_{AffinityMask::most_cpus * sizeof(Core), true};
 };

@@ -142,8 +142,8 @@ struct Processes {
 };
 
 // Returns the process of every node, this one first.
-std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups, const NumaLayout& numa,
-                              LibraryCensus* libraries, const OpenFiles& files) {
+std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups,
+                              const NumaLayout& numa, LibraryCensus* libraries, const OpenFiles& files) {
   std::vector<pid_t> nodes{getpid()};
   (void)std::fflush(nullptr);
   for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
@@ -217,7 +217,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
   }
   const std::vector<pid_t> nodes =
-      forks ? fork_nodes(launch, domain, wakeups, numa, libraries.get(), processes.files) : std::vector{getpid()};
+      forks ? fork_nodes(launch, domain, wakeups, numa, libraries.get(), processes.files)
+            : std::vector{getpid()};
 
   const char* const reshaped = processes.has_one_node ? " nodes=joined" : "";
   const std::string own_identity = launch.control_fd >= 0 ? identity() + reshaped + input_fingerprint() : "";

@@ -18,8 +18,9 @@ NumaLayout::NumaLayout(const AffinityMask& allowed, std::uint32_t workers,
   for (const auto& entry : std::filesystem::directory_iterator(described_in, without_numa)) {
     const std::string name = entry.path().filename();
     if (!name.starts_with(prefix)) continue;
-    const AffinityMask own =
-        allowed.only([&](std::uint32_t cpu) { return exists(entry.path() / ("cpu" + std::to_string(cpu)), without_numa); });
+    const AffinityMask own = allowed.only([&](std::uint32_t cpu) {
+      return exists(entry.path() / ("cpu" + std::to_string(cpu)), without_numa);
+    });
     if (own.count() != 0) cpus_[std::stoul(name.substr(prefix.size()))] = own;
   }
   const auto holds_all = [&](const auto& node) { return node.second.count() >= workers; };
@@ -45,7 +46,8 @@ void NumaLayout::interleave(std::span<std::byte> memory) const {
   std::vector<std::uint64_t> nodes(cpus_.rbegin()->first / bits + 1);
   for (const auto& node : cpus_) nodes[node.first / bits] |= std::uint64_t{1} << node.first % bits;
   // The kernel reads one bit less than it is told.
-  syscall(SYS_mbind, memory.data(), memory.size(), MPOL_INTERLEAVE, nodes.data(), nodes.size() * bits + 1, 0U);
+  syscall(SYS_mbind, memory.data(), memory.size(), MPOL_INTERLEAVE, nodes.data(), nodes.size() * bits + 1,
+          0U);
 }
 
 }  // namespace troth::runtime

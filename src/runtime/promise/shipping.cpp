@@ -11,7 +11,8 @@ namespace {
 // followed by a gather.
 bool is_likely_gathered(Task& task) {
   constexpr std::uint32_t long_loop = 256;
-  const auto gives_small = task.spec.ordinal >= long_loop ? task_kinds()[task.spec.kind].gives_small : nullptr;
+  const auto gives_small =
+      task.spec.ordinal >= long_loop ? task_kinds()[task.spec.kind].gives_small : nullptr;
   return gives_small != nullptr && gives_small() &&
          std::ranges::all_of(task.waiters(), [](const Waiter& input) { return input.cell->is_set(); });
 }

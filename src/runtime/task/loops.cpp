@@ -24,7 +24,8 @@ LoopPlan plan_loop() {
     const std::uint64_t nanoseconds = seen.nanoseconds.exchange(0);
     seen.most_merged.store(nanoseconds != 0 ? merged_picoseconds / (1000 * nanoseconds / indices + 1) : 0);
   }
-  return {spec.name, spec.kind, spec.site.file, spec.site.line, loop_worker().observe(seen.most_merged.load())};
+  return {spec.name, spec.kind, spec.site.file, spec.site.line,
+          loop_worker().observe(seen.most_merged.load())};
 }
 
 void rethrow_for(const LoopPlan& loop) {

@@ -10,7 +10,9 @@
 namespace {
 
 // Neither associative nor commutative, so any other order gives another word.
-std::uint64_t entangle(std::uint64_t left, std::uint64_t right) { return (left ^ left >> 29) * 0x9E3779B97F4A7C15 + right; }
+std::uint64_t entangle(std::uint64_t left, std::uint64_t right) {
+  return (left ^ left >> 29) * 0x9E3779B97F4A7C15 + right;
+}
 
 std::uint64_t by_halves(long begin, long end) {
   const long middle = begin + (end - begin) / 2;
@@ -26,7 +28,8 @@ std::uint64_t slow_at(long index, long slow) {
 
 CASE(a_reduction_keeps_its_order_at_every_length) {
   for (long count = 1; count < 70; ++count)
-    expect_equal(co_await troth::parallel_reduce<own_index, entangle>({-3, count - 3, 100}), by_halves(-3, count - 3));
+    expect_equal(co_await troth::parallel_reduce<own_index, entangle>({-3, count - 3, 100}),
+                 by_halves(-3, count - 3));
   for (const long count : {300, 1000, 10'001, 123'457})
     expect_equal(co_await troth::parallel_reduce<own_index, entangle>({0, count}), by_halves(0, count));
 }

@@ -83,7 +83,8 @@ CASE(a_large_vector_is_read_in_place) {
     const std::vector<Wide> wides(count, {{1, 2, 3}});
     const auto read = [count](const auto& vector) {
       const auto value = ready(vector);
-      return spawn<lie_together<std::ranges::range_value_t<decltype(vector)>>>(on(count), value, value, vector);
+      return spawn<lie_together<std::ranges::range_value_t<decltype(vector)>>>(on(count), value, value,
+                                                                               vector);
     };
     expect(co_await read(letters) && co_await read(wides));
   }

@@ -100,7 +100,8 @@ TEST_F(TwoSockets, AWorkerThatHasStrayedGoesHome) {
 TEST_F(TwoSockets, MemoryIsInterleavedIfWorkersSpanBoth) {
   int policy = -1;
   syscall(SYS_get_mempolicy, &policy, nullptr, 0UL, nullptr, 0UL);
-  if (policy != MPOL_DEFAULT) GTEST_SKIP() << "this process may not choose a memory policy, or has been given one";
+  if (policy != MPOL_DEFAULT)
+    GTEST_SKIP() << "this process may not choose a memory policy, or has been given one";
   const memory::Mapping mapping(1 << 20, true);
   const auto policy_for = [&](std::uint32_t workers) {
     layout({0, 1, 2, 3}, workers).interleave(mapping.bytes());
