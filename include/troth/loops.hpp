@@ -135,7 +135,8 @@ struct [[gnu::visibility("hidden")]] Loop {
     return results;
   }
 
-  static void append(Results& results, std::int64_t begin, std::int64_t end, const Shared&... shared) {
+  [[gnu::noinline]] static void append(Results& results, std::int64_t begin, std::int64_t end,
+                                       const Shared&... shared) {
     if (detail::writes_nothing<Body, Index, const Shared&...>() &&
         append_at_once(results, begin, end, shared...))
       return;
@@ -149,11 +150,13 @@ struct [[gnu::visibility("hidden")]] Loop {
                              const Shared&... shared) {
     detail::begin_call(begin);
     if constexpr (FlatElement<Readable<Result>> && std::is_trivial_v<Result> && std::semiregular<Result>) {
-      // Unlike push_back, this can use vector instructions.
+      // Unlike push_back, this keeps its place in a register.
       results.resize(results.size() + (end - begin));
       Result* out = std::to_address(results.end()) - (end - begin);
-      for (std::int64_t index = begin; index < end; ++index)
+      for (std::int64_t index = begin; index < end; ++index) {
+        detail::settle(index);
         *out++ = Body(static_cast<Index>(index), shared...);
+      }
     } else {
       for (std::int64_t index = begin; index < end; ++index) append_one(results, index, shared...);
     }
@@ -165,6 +168,7 @@ struct [[gnu::visibility("hidden")]] Loop {
   }
 
   static void append_one([[maybe_unused]] Results& results, std::int64_t index, const Shared&... shared) {
+    detail::settle(index);
     if constexpr (std::is_void_v<Result>) {
       Body(static_cast<Index>(index), shared...);
     } else {
@@ -272,9 +276,9 @@ struct [[gnu::visibility("hidden")]] Reduction {
     }
     return one_by_one(begin, end, shared...);
   }
-  static Total join(Total left, Total right) {
+  [[gnu::noinline]] static Total join(Total left, Total right) {
     detail::begin_call(left, right);
-    return Combine(std::move(left), std::move(right));
+    return combine(std::move(left), std::move(right));
   }
   static future<Total> merge(std::int64_t end, LoopPace& pace, const auto& leave, const auto& join_later,
                              const Shared&... shared) {
@@ -301,13 +305,17 @@ struct [[gnu::visibility("hidden")]] Reduction {
     return future_of(walk(walk, pace.next(), end));
   }
 
+  static Total combine(Total&& left, Total&& right) {
+    Total total = Combine(std::move(left), std::move(right));
+    detail::settle(total);
+    return total;
+  }
   static Total one_by_one(std::int64_t begin, std::int64_t end, const Shared&... shared) {
     if (end - begin == 1) {
       detail::begin_call(begin);
       return unrolled<1>(begin, shared...);
     }
     Total left = one_by_one(begin, middle_of(begin, end), shared...);
-    detail::settle(left);
     return join(std::move(left), one_by_one(middle_of(begin, end), end, shared...));
   }
   static Total at_once(std::int64_t begin, std::int64_t count, const Shared&... shared) {
@@ -320,15 +328,18 @@ struct [[gnu::visibility("hidden")]] Reduction {
     }
     if (count == 1) return unrolled<1>(begin, shared...);
     Total left = at_once(begin, count / 2, shared...);
-    return Combine(std::move(left), at_once(begin + count / 2, count - count / 2, shared...));
+    return combine(std::move(left), at_once(begin + count / 2, count - count / 2, shared...));
   }
   template <std::int64_t Count>
   static Total unrolled(std::int64_t begin, const Shared&... shared) {
     if constexpr (Count == 1) {
-      return Term(static_cast<Index>(begin), shared...);
+      detail::settle(begin);
+      Total term = Term(static_cast<Index>(begin), shared...);
+      detail::settle(term);
+      return term;
     } else {
       Total left = unrolled<Count / 2>(begin, shared...);
-      return Combine(std::move(left), unrolled<Count - Count / 2>(begin + Count / 2, shared...));
+      return combine(std::move(left), unrolled<Count - Count / 2>(begin + Count / 2, shared...));
     }
   }
 };

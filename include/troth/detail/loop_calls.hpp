@@ -8,10 +8,17 @@
 
 namespace troth::detail {
 
-// The compiler must finish computing the value before this, and cannot use it until after.
+// The compiler must finish computing the value before this, and cannot use it until after. So it cannot
+// fuse or regroup the arithmetic of two calls, whatever its options allow.
 template <class T>
 void settle(T& value) {
-  asm volatile("" : : "r"(std::addressof(value)) : "memory");
+  if constexpr (std::is_same_v<T, double> || std::is_same_v<T, float>) {
+    asm volatile("" : "+x"(value) : : "memory");
+  } else if constexpr (std::is_integral_v<T>) {
+    asm volatile("" : "+r"(value) : : "memory");
+  } else {
+    asm volatile("" : : "r"(std::addressof(value)) : "memory");
+  }
 }
 
 template <class... Values>
@@ -37,7 +44,7 @@ template <class T>
 // knows that a byte which could be any other is unchanged after a call. The call is never made.
 template <auto Function, class... Operands>
 [[gnu::noinline]] bool writes_nothing() {
-#ifdef __clang__
+#if defined(__clang__) && !defined(__FAST_MATH__)
   return [](std::remove_reference_t<Operands>*... operands) {
     char mark = 0;
     char* const any_byte = detail::unknown_to_compiler(&mark);
@@ -47,7 +54,9 @@ template <auto Function, class... Operands>
     return __builtin_constant_p(*any_byte) != 0;
   }(detail::unknown_to_compiler<std::remove_reference_t<Operands>*>(nullptr)...);
 #else
-  return false;  // GCC would answer for the path with no call
+  // GCC would answer for the path with no call. With -ffast-math, two copies of a function may round
+  // differently.
+  return false;
 #endif
 }
 
