@@ -95,7 +95,24 @@ These were sized from the profile, and not built. Together they would save about
 
 ## On many workers
 
-On 2 × 16 a wait takes 6.0 to 6.5 µs, with 16 in a packet, and none of the changes above moves that by a tenth. Each worker sends its own packets, and nearly every line that a poll writes is another core's to read. That was not profiled.
+On 2 × 16 a wait takes 6.0 to 6.5 µs, with 16 in a packet, and none of the changes above moves that by a tenth. Each worker sends its own packets, and nearly every line that a poll writes is another core's to read.
+
+| Share of the nodes' samples in both passes, one run each, % | Promises | Tasks | Chains | TLS | Idle polling and yields | Sockets and epoll | Page faults |
+|---|---|---|---|---|---|---|---|
+| 8 × 2 | 31 | 15 | 11 | 6 | 9 | 20 | 2 |
+| 2 × 16, on a host that took a sixth of the time away | 15 | 8 | 6 | 3 | 21 | 14 | 30 |
+
+In an undisturbed run on 2 × 16, one lock of the kernel's had 8.5%. We took it for epoll's, but it was the page table's. A fresh page of windows was read before it was written, so it faulted twice, and the second fault interrupted all 16 cores with that lock held.
+It is now written first. Apart from faults and idling, each part costs about as much for each wait as on 8 × 2.
+
+| Two runs each, in turn, µs | 2 × 16 | 8 × 2 |
+|---|---|---|
+| As it was | 6.1, 6.8 | 3.4, 4.0 |
+| Only the lookout polls, however busy the network | 5.9, 6.4 | 3.2, 4.4 |
+| Workers leave their chains for it to send | 5.9, 6.2 | 3.7, 3.9 |
+| Both | 6.1, 6.1 | 3.4, 4.0 |
+
+A third round met a disturbed host, in which these three took 9.5 to 11.1 against 6.4. None is a sure gain, so they are only in `experiments/one-poller.patch`.
 
 | Feared at 64 workers | Now |
 |---|---|
@@ -103,4 +120,21 @@ On 2 × 16 a wait takes 6.0 to 6.5 µs, with 16 in a packet, and none of the cha
 | The housekeeper's scan | It comes less often as workers are added, and had under 0.1% of the samples on 2 × 16. |
 | One thread that saves | [Several do](younger-cuts.md). |
 | Nodes that never drive a socket | Still so. The default is one node for a machine. |
-| NUMA | Not built, since no machine that we have has two nodes, and so nothing could show a gain or a loss. Any worker reuses any block, so a first touch says little about its later readers. Interleaving the heap is the first thing to try. |
+| NUMA | [Built](workers-on-one-core.md#numa-nodes), but never timed. |
+
+## A loop that spawns to other machines
+
+A million tiny tasks that one loop placed on four machines, and one task gathered, took 2 µs each. The aim is 0.5. The spawner's own work, which is the roofline, is 0.35 to 0.55 µs a task, and no function has a tenth of it.
+The rest came after the loop: the gather attached to each result in turn, and only then did the values start back.
+
+So a spawner is subscribed to its child's result after all, from its 256th child on, if the result is small and the child's inputs are set. A chain such as `hop` has unset inputs, and gets no second delivery.
+A wrong guess costs one small chain.
+
+| 4 stand-ins × 2 on a quiet host, in turn | µs a task | Operations | Bytes |
+|---|---|---|---|
+| Attaching, 12 loops | 1.5 to 2.2 | 9 | 355 |
+| **Subscribed**, 12 loops | 0.53 to 0.73 | 4 | 275 |
+| The same loop in another program, kept to 8 cores: 4e8ca06 | 3.3, 1.8, 2.1 | | |
+| **Subscribed** | 0.43, 0.45, 0.47 | | |
+
+The counts are for each task that left, on 4 × 1. There the spawner's one worker also takes every value, and on busy cores both ways took 0.7 to 1.5 µs.

@@ -44,3 +44,18 @@ against 0.33 s with a buffer. With one decoded copy for each process, both take 
 
 Making `mutable_data()` copy on write would have needed no new call. But a pointer from an earlier `data()` would then alias the output on some schedules and not on others.
 `writable` consumes its argument, so no such pointer is meant to survive. A value is taken only within the epoch in which it was set, when no checkpoint can hold it.
+
+## Reading in place
+
+Coroutines still decoded their own copies, and all of a round's readers that began together each decoded one before any was shared.
+
+| Change | Outcome |
+|---|---|
+| An await, and a coroutine's `const&` parameter, hold a share of the decoded copy | 2,000 awaits of a map of 10^4 entries took 2.5 ms against 131, and 2.4 as plain tasks' parameters. With 10^5 they took 16 against 15 (medians of three, on 8 quiet cores). Replays share too, or a restore would need more memory than the job did. |
+| Readers wait for a copy that is being made | Not timed alone. It bounds the copies at two, where it was one for each worker. |
+| A plain task's `const std::vector<T>&` of flat elements points into the parcel | No copy. The encoding pads such elements to 16 bytes, since a program may count on the alignment of `new`. The vector's three words are checked, and another layout is copied. |
+
+A coroutine outlives the parcel, so it shares nothing that holds a future or a buffer.
+
+A task that takes a vector by value, changes it and returns it still decodes once and encodes once: 1.0 ms for 8 MB, beside 0.4 for one plain copy, as before.
+Passing the object itself was not built. It would lie in one process's `malloc`, where no other node, peer, checkpoint or eviction could read it, and the budget would not count it. A `buffer` with `writable` copies nothing.

@@ -1,0 +1,48 @@
+# Parallel loops at the speed of plain ones
+
+**Problem.** `parallel_for` and `parallel_reduce` took 6 to 340 times as long as plain C++ on the same cores. The aim is twice, or 50 µs. Profiles showed three causes: resetting the floating-point mode before each call,
+16,000 tasks for any loop of 4,096 terms or more, and results that were copied at each of 12 levels.
+
+**Roofline.** A plain sum waits 3 cycles for each addition. A tree has no such chain, so it can be as quick with the order that released programs get. A vector of results must be written once by the tasks and copied once into one value.
+
+## The mode
+
+| Option | Outcome |
+|---|---|
+| Reset once for each task | A term that changes the rounding makes the sum follow the grain. That was a bug once. |
+| Reset inline | Reading the x87 flags alone is 15 cycles, twice for each term. |
+| Check after a block, and run it again if the mode has changed | It misses a call that undoes another's change, and prints or spawns twice. |
+| Sum blocks from left to right | It changes every released program's bits. |
+| **Ask the optimiser whether the calls write any memory. If not, go without resets, and run the block again with them if a flag was raised.** | Clang counts every call and instruction that sets the mode as a write. It does not count `_mm_getcsr`, which is why flags need the second run. |
+| Ask it instead whether a call always returns, which would admit `exp` with `errno` | Two forms were tried. One said yes to everything and the other no. |
+
+Trees of 8 to 16 terms are written out, with a barrier around each call. The first version had no barriers, so a compiler that may fuse a product with a sum would have made the bits follow the tasks.
+
+## The tasks
+
+A loop's mean time for an index sizes the *next* loop of its kind, in parts of up to 50 µs. That may be wrong, so such a part looks at the clock after 1, 2, 4 and more grains, up to a 64th of the loop, and after 200 µs leaves the rest to tasks of one grain.
+Learning within the first loop was rejected: a heavy hundredth of the range could then run on one core, with nothing to warn of it. So the first loop of each kind still costs 2 to 3 ms.
+
+Tasks now differ between runs, and an error's text named the task. It now names the loop, which also gives the program's line in place of one in `loops.hpp`.
+
+## Figures
+
+Eight cores of a quiet host, three runs in turn: medians in ms. Each is of a loop that has run before. The rows under 10^6 are means of 200 loops, the first included, beside one plain thread.
+They are of the version with no barriers. On a busy host the barriers were within the noise, which was 30%.
+
+| | Plain | 4e8ca06 | Now | What gained |
+|---|---|---|---|---|
+| Sum of 10^4 squares | 0.009 | 1.75 | 0.029 | The tasks |
+| 10^5 | 0.095 | 1.79 | 0.058 | The tasks |
+| 10^7 | 3.3 | 20.9 | 2.2 | The mode |
+| 10^8 | 20 | 202 | 19 | The mode |
+| `parallel_for`, 10^7 doubles, and a task that reads them | 12 | 230 | 12 | Pieces, and [reading in place](values.md#reading-in-place) |
+| 10^8 | 97 | not run | 102 | |
+| The sum of 10^7 on 4 stand-ins × 2 | | 137 | 5.0 | |
+| `parallel_for` of 10^7 there | | 325 | 48 | |
+| A histogram of 10^6, whose terms are 256 bins | 1.6 | 12 | 10, **missed** | |
+
+## What is still slow
+
+- **The histogram** clears and adds 1 KiB for each term, where the plain loop adds to one bin. No order of evaluation removes that. A term that counts a block of indices does.
+- **A term that may write memory** keeps its two resets, of about 8 ns each. Those are terms that call `sqrt` or `exp` without `-fno-math-errno`, and any under GCC or `-ffast-math`. So do blocks that underflow or overflow.
