@@ -52,7 +52,7 @@ Coroutines still decoded their own copies, and all of a round's readers that beg
 | Change | Outcome |
 |---|---|
 | An await, and a coroutine's `const&` parameter, hold a share of the decoded copy | 2,000 awaits of a map of 10^4 entries took 2.5 ms against 131, and 2.4 as plain tasks' parameters. With 10^5 they took 16 against 15 (medians of three, on 8 quiet cores). Replays share too, or a restore would need more memory than the job did. |
-| Readers wait for a copy that is being made | Not timed alone. It bounds the copies at two, where it was one for each worker. |
+| Readers wait for a copy of 1 MiB or more that is being made | Not timed alone. It bounds the copies at two, where it was one for each worker. |
 | A plain task's `const std::vector<T>&` of flat elements points into the parcel | No copy. The encoding pads such elements to 16 bytes, since a program may count on the alignment of `new`. The vector's three words are checked, and another layout is copied. |
 
 A coroutine outlives the parcel, so it shares nothing that holds a future or a buffer.

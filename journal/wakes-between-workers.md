@@ -19,7 +19,7 @@
 
 Prefetching the ring as the setter resumes gave 1.08, which is within the range, and was left out. The aim is **missed** on 8 × 2. Runs of one build on 4 × 2 differ by a factor of two, probably with whether the host's cores share a cache.
 The three lines that must cross, and the cell's return to be freed, would take most of 0.6 µs by themselves.
-With the ring, a profile on 8 × 2 has 15% in `continue_coroutine`, which waits on a cell and reads its value, 9% in the set, 12% in idle spinning, 5% in the heap's refills, and 4% each in the last release and the ring. No other function has over 5%.
+With the ring, a profile on 8 × 2 has 15% in `continue_coroutine`, which waits on a cell and reads its value, 9% in the set, 12% in idle spinning, 5% in the heap's refills, and 4% each in the last release and the ring. No other function has over 6%.
 
 It serves a coroutine of priority 0 that is a cell's only waiter, in a job with no trace. Others, and those that find the 128 places full, are queued as before.
 

@@ -3,7 +3,7 @@
 **Problem.** `hop` in shared memory on 8 × 2 took about 2.5 µs, and 7 runs of 108 took 8 to 320. Three runs of 4e8ca06 had taken 1.8, so it looked like a regression. That guess was wrong:
 in 39 runs 4e8ca06 had a median of 2.1 and seven over 8. On 4 × 1 with four busy cores, both commits took 270 to 500 µs in 23 runs of 24.
 
-**Roofline.** A hop is about six cache lines that move between two cores, one after another. MPI's, with one, takes 0.4 µs.
+**Roofline.** By reading, a hop is about six cache lines that move between two cores, one after another. MPI's, with one, takes 0.4 µs.
 
 **Cause.** The timed pass was made to count its context switches. A slow one had 2,200 for its 2,000 hops, and a quick one under 30. The kernel wakes a worker on its waker's core.
 The waker then spins for 500 µs, and a domain with no network never yielded. By the time that the chain comes round, every worker has gone to sleep, and so it goes on.

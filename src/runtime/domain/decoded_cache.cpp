@@ -14,6 +14,8 @@ constexpr Duration least_lifetime = std::chrono::milliseconds(200);
 constexpr int lifetime_in_decodings = 20;
 constexpr std::size_t share_of_budget = 8;
 constexpr Duration patience_each_byte{5};
+// A smaller value may be decoded sooner than a sleep ends.
+constexpr std::size_t least_awaited_bytes = std::size_t{1} << 20;
 
 bool is_tight(const Budget& budget) { return budget.used() + budget.decoded_bytes() > budget.tight(); }
 
@@ -51,7 +53,7 @@ DecodedCache::Copy DecodedCache::find_or_decode(Domain& domain, const Address& a
     return nullptr;
 
   // A hook may throw or wait, so the others wait only for about as long as any decoding should take.
-  for (Instant time = now;; time = domain.clock.now()) {
+  for (Instant time = now; bytes >= least_awaited_bytes; time = domain.clock.now()) {
     std::unique_lock hold(lock_);
     if (Copy copy = find()) return copy;
     const auto [awaited, is_first] = awaited_until_.try_emplace(key, time + bytes * patience_each_byte);
