@@ -9,11 +9,13 @@
 #include <sstream>
 
 #include "cli/environment_choice.hpp"
+#include "cli/holders.hpp"
+#include "cli/launch/job_folder.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
+#include "cli/placed_inputs.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
-#include "folder/blob_store.hpp"
 #include "folder/identity.hpp"
 #include "launch/file_names.hpp"
 #include "launch/spared_inputs.hpp"
@@ -119,9 +121,12 @@ Json poll(Client& client, const std::string& type, const Json& request) {
   }
 }
 
-void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) {
+// Returns what the next "submit" should repeat.
+Json upload(keeper::Connection& receiver, const Parcel& parcel, const std::string& hash) {
+  const fs::path& file = parcel.files.at(hash);
+  const keeper::Blob blob{hash, fs::file_size(file)};
   receiver.set_timeout(keeper::bulk_timeout);
-  receiver.call("put", {{"blob", blob}});
+  receiver.call("put", {{"blob", blob}, {"job", parcel.submission.id}});
   std::uint64_t left = blob.bytes;
   keeper::read_chunks(file, [&](std::string_view bytes) {
     check_interrupt();
@@ -130,8 +135,9 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
     left -= bytes.size();
   });
   if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
-  (void)receiver.reply();
+  Json answer = receiver.reply();
   receiver.set_timeout(2s);
+  return answer;
 }
 
 // For when the coordinator has no room. Returns the machine that took the files, or null if one that may
@@ -144,7 +150,7 @@ Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& r
     try {
       keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
       const Json boot = receiver.call("ping").at("boot");
-      for (const auto& [hash, file] : parcel.files) upload(receiver, file, {hash, fs::file_size(file)});
+      for (const auto& [hash, file] : parcel.files) upload(receiver, parcel, hash);
       return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
     } catch (const keeper::NetworkError&) {
       all_refuse = false;
@@ -166,33 +172,6 @@ bool is_lost(Client& client, const Json& holder) {
   };
   return std::ranges::none_of(status.at("machines"), is_there) ||
          keeper::has_namesake_at(client.tls(), holder.at("address"), holder.at("name"), holder.at("boot"));
-}
-
-std::optional<keeper::Unpacked> fetch_from(keeper::Connection& holder, const Json& summary,
-                                           const std::optional<fs::path>& folder) {
-  keeper::ResultReader reader(folder);
-  if (!download(holder, summary.at("result_blob"), [&](std::string_view bytes) { reader.append(bytes); }))
-    return std::nullopt;
-  return reader.publish();
-}
-
-std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,
-                                                   const std::optional<fs::path>& folder) {
-  const Json status = client.call("status", {{"jobs", false}});
-  for (const Json& copy : summary.at("result_copies")) {
-    for (const Json& machine : status.at("machines")) {
-      if (machine.at("name") != copy.at("machine") || machine.at("state") == "down") continue;
-      try {
-        keeper::Connection holder(client.tls(), machine.at("address").get<std::string>());
-        if (auto result = fetch_from(holder, summary, folder)) return result;
-      } catch (const keeper::NetworkError&) {
-        continue;
-      } catch (const keeper::Refusal&) {
-        continue;
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 // Without the result's files, which may be terabytes.
@@ -236,7 +215,8 @@ Parcel wrap(const JobOptions& options) {
                  .checkpoints = !options.no_checkpoints,
                  .trace = options.trace,
                  .priority = options.priority,
-                 .least_machines = options.least_machines}};
+                 .least_machines = options.least_machines,
+                 .whole_result = options.whole_result}};
   keeper::Submission& submission = parcel.submission;
   if (!std::regex_match(submission.id, std::regex("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"))) {
     throw std::runtime_error(
@@ -252,9 +232,18 @@ Parcel wrap(const JobOptions& options) {
   submission.program = add(program);
   submission.origins = keeper::origins_here(program);
 
-  Names inputs = inputs_among(options.command);
-  inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());
+  if (!options.out.empty()) {
+    require_writable(options.out);
+    submission.out = fs::absolute(options.out);
+  }
+  Names inputs = options.inputs;
+  submission.sources = take_sources(inputs);
+  submission.shared_inputs = shared_files(options.shared_inputs);
+  for (const std::string& name : submission.shared_inputs)
+    submission.inputs[name] = add(parcel.copies.emplace_back(pin_shared_file(name))->path());
+  std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
   for (const std::string& input : inputs) {
+    if (submission.sources.contains(input) || submission.inputs.contains(input)) continue;
     if (!fs::is_regular_file(input))
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
     if (fs::file_size(input) > max_input_bytes)
@@ -282,6 +271,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
+  for (const auto& [name, source] : submission.sources)
+    request["source_receipts"][source.job] = read_receipt(client.dir(), source.job);
   Json holder;             // of the files, if that is not the coordinator
   bool may_exist = false;  // the cluster may have taken the job
   for (Instant deadline = now() + patience;;) {
@@ -307,7 +298,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
     } else if (answer.contains("missing")) {
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
-          upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
+          request.update(upload(client.connection(), parcel, hash));
         }
         deadline += now() - began;
       } catch (const keeper::NetworkError&) {
@@ -376,7 +367,7 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
                                            summary["state"].get<std::string>(),
                                            error.empty() ? "" : ": " + error));
     }
-    if (auto result = fetch_from_holders(client, summary, folder)) return std::move(*result);
+    if (auto result = Holders(client).fetch_result(summary, folder)) return std::move(*result);
     if (now() > deadline)
       throw std::runtime_error(fmt::format("no machine that is up has a sound copy of job {}'s result", job));
   }

@@ -43,11 +43,6 @@ bool hard_link(const fs::path& file, const fs::path& name) {
   return ::link(file.c_str(), name.c_str()) == 0 && fs::is_regular_file(fs::symlink_status(name));
 }
 
-// Decay is on the disk, and the page cache would hide it.
-void evict(const fs::path& path) {
-  ::posix_fadvise(Descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), 0, 0, POSIX_FADV_DONTNEED);
-}
-
 bool is_hash(const std::string& name) {
   return name.size() == 32 && name.find_first_not_of("0123456789abcdef") == std::string::npos;
 }
@@ -108,16 +103,17 @@ bool BlobStore::is_sound(const fs::path& path, const std::string& hash) {
 bool BlobStore::verify(const fs::path& path, const std::string& hash) {
   const auto seen = fingerprint(path);
   if (!seen) return false;
-  bool sound = false;
+  Survey found;
   try {
-    sound = identify(path).hash == hash;
+    found = survey(path);
   } catch (const std::system_error& error) {
     distrust(path);
     if (!means_absence(error.code())) throw;
   }
+  const bool sound = found.blob.hash == hash;
   const std::lock_guard lock(mutex_);
   if (sound) {
-    verified_[*seen] = {hash, now()};
+    verified_[*seen] = {hash, now(), std::move(found.checksums)};
   } else {
     verified_.erase(*seen);
   }
@@ -238,6 +234,17 @@ Blob BlobStore::add(const std::function<void(const Sink&)>& fill, const std::opt
   return admit(fill, expected);
 }
 
+void BlobStore::adopt(const fs::path& file, const std::string& hash) {
+  const fs::path path = cache_ / plain_name(hash);
+  if (::rename(file.c_str(), path.c_str()) != 0) add([&](const Sink& sink) { consume_chunks(file, sink); });
+  if (!verify(path, hash)) {
+    condemn(path);
+    throw std::runtime_error(file.string() + " changed on the disk after it was written");
+  }
+  const std::lock_guard lock(mutex_);
+  results_.insert(hash);
+}
+
 void BlobStore::note_wanted(const Blob& blob) {
   const std::lock_guard lock(mutex_);
   uploaded_.erase(blob.hash);
@@ -246,7 +253,10 @@ void BlobStore::note_wanted(const Blob& blob) {
 Blob BlobStore::admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected) {
   fs::create_directories(cache_);
   Draft draft(cache_);
-  fill([&](std::string_view bytes) { draft.append(bytes); });
+  draft.expect_sync();
+  const Sink append =
+      expected ? arrive(draft, *expected, "", [] { return false; }) : std::bind_front(&Draft::append, &draft);
+  fill(append);
   if (expected && draft.blob().hash != expected->hash)
     throw Refusal("the file changed while it was being sent");
   return admit(draft);
@@ -271,26 +281,32 @@ Blob BlobStore::admit(Draft& draft) {
   }
 }
 
-bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected,
-                           const std::atomic<bool>& over) {
-  std::unique_ptr<Connection> source = caller_.connect(address, expected ? 2 * usual_timeout : usual_timeout);
-  fs::create_directories(cache_);
-  Draft draft(cache_);
-  const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY), address});
-  const std::shared_ptr<void> ending(nullptr, [&](void*) {
+Sink BlobStore::arrive(Draft& draft, const Blob& blob, const std::string& source,
+                       std::function<bool()> is_over) {
+  const auto arrival = std::make_shared<Arrival>(Arrival{Descriptor(draft.path(), O_RDONLY), source});
+  const std::shared_ptr<void> ending(nullptr, [this, arrival, blob](void*) {
     const std::lock_guard lock(mutex_);
     arrival->over = true;
     arrivals_.erase(blob.hash);
     arrived_.notify_all();
   });
-  const auto append = [&](std::string_view bytes) {
+  return [this, &draft, blob, arrival, ending, is_over = std::move(is_over)](std::string_view bytes) {
     draft.append(bytes);
     const std::lock_guard lock(mutex_);
-    if (over && arrival->holds_up_another) throw std::runtime_error("the attempt is over");
+    if (is_over() && arrival->holds_up_another) throw std::runtime_error("the attempt is over");
     arrival->bytes += bytes.size();
     arrivals_[blob.hash] = arrival;
     arrived_.notify_all();
   };
+}
+
+bool BlobStore::fetch_from(const std::string& address, const Blob& blob, bool expected,
+                           const std::atomic<bool>& over) {
+  std::unique_ptr<Connection> source = caller_.connect(address, expected ? 2 * usual_timeout : usual_timeout);
+  fs::create_directories(cache_);
+  Draft draft(cache_);
+  draft.expect_sync();
+  const Sink append = arrive(draft, blob, address, [&] { return over.load(); });
   if (!download(*source, blob, append, expected)) return false;
   caller_.keep(address, std::move(source));
   admit(draft);
@@ -378,13 +394,42 @@ void BlobStore::serve(Connection& client, const Json& request) {
     return {{"found", path || arrival}};
   }));
   if (arrival) return pass_on(client, blob, *arrival);
-  if (!path) return;
+  if (path) read_checking(*path, blob, std::bind_front(&Connection::send_bytes, &client));
+}
+
+bool BlobStore::read_checking(const fs::path& path, const Blob& blob, const Sink& sink) {
   Checksum checksum;
-  read_chunks(*path, [&](std::string_view bytes) {
+  read_chunks(path, [&](std::string_view bytes) {
     checksum.add(bytes);
-    client.send_bytes(bytes);
+    sink(bytes);
   });
-  if (checksum.blob().hash != blob.hash) distrust(*path);
+  if (checksum.blob().hash == blob.hash) return true;
+  distrust(path);
+  return false;
+}
+
+launch::InputChecksums BlobStore::checksums_of(const Blob& blob) {
+  while (const std::optional<fs::path> path = find(blob)) {
+    const Fingerprint seen = fingerprint(*path).value_or(Fingerprint{});
+    std::unique_lock lock(mutex_);
+    if (const auto known = verified_.find(seen); known != verified_.end() && known->second.checksums)
+      return *known->second.checksums;
+    lock.unlock();
+    (void)verify(*path, blob.hash);
+  }
+  throw NoCopy(blob.hash);
+}
+
+std::optional<std::string> BlobStore::read_extents(const std::string& job, const Blob& blob,
+                                                   std::span<const launch::Extent> extents) {
+  const std::string name = plain_name(kept_name(job, blob));
+  std::optional<std::string> bytes;
+  for (const fs::path& path : {kept_ / "node0" / name, kept_ / "node1" / name, cache_ / blob.hash}) {
+    if (::access(path.c_str(), F_OK) != 0) continue;
+    if (surely([&] { return (bytes = keeper::read_extents(path, extents)).has_value(); })) break;
+    distrust(path);
+  }
+  return bytes;
 }
 
 // The bytes are unchecked as yet, but the asker checks them too.

@@ -9,11 +9,14 @@
 
 namespace troth::keeper {
 
+class Job;
+
 // A result that machines keep, and that the catalog does not know.
 struct Sighting {
   Stray result;
   Names machines;  // that are up and have it
   bool all_answered = true;
+  std::map<std::string, Names> annexes;  // the same machines for each of that life's, by hash
 };
 
 struct Leadership {
@@ -24,6 +27,9 @@ struct Leadership {
   Roster& roster;
   Action wake;  // has the coordinator look at everything again
   std::function<Sighting(const std::string& life, const std::string& hash)> sight_result;
+  std::function<const Job*(const std::string& name)>
+      find_job;  // by ID or ID@LIFE; null unless it is accepted
+  std::function<void(const std::string& token)> abandon_segments;  // those of an attempt that has stopped
   Stamp stamp;
   std::string upgrade;  // as in Deletions
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();

@@ -9,11 +9,13 @@
 
 #include "base/clock.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/placed_inputs.hpp"
 #include "launch/trace.hpp"
 #include "memory/heap.hpp"
 #include "runtime/domain/bindings.hpp"
 #include "runtime/domain/budget.hpp"
 #include "runtime/domain/cell_table.hpp"
+#include "runtime/domain/claimed_progress.hpp"
 #include "runtime/domain/decoded_cache.hpp"
 #include "runtime/domain/disk.hpp"
 #include "runtime/domain/error_ledger.hpp"
@@ -50,6 +52,8 @@ struct Attempt {
   // The trunk of a job may send groups away, and a group may not. Both need a folder for their bundles.
   enum class Kind : std::uint8_t { whole, trunk, group } kind = Kind::whole;
   std::shared_ptr<Disk> bundles{};
+  std::map<std::string, launch::PlacedInput> placed_inputs{};  // by name
+  std::string input_socket{};
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
@@ -160,8 +164,9 @@ struct Domain {
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   Tally network_bytes;
   ErrorLedger errors;
-  std::atomic<double> progress{-1};            // the most that a task has claimed
+  ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
+  std::atomic<Waiter*> newly_withheld{nullptr};
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
   std::atomic<bool> has_watched{false};

@@ -102,7 +102,11 @@ void ProcessHost::tell(const nlohmann::json& message) {
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
   if (has_keeper()) {
-    tell({{"type", "started"}, {"pids", nodes}, {"identity", identity}, {"pauses", true}});
+    tell({{"type", "started"},
+          {"pids", nodes},
+          {"identity", identity},
+          {"pauses", true},
+          {"places_inputs", true}});
   }
   if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
   listener_ = std::thread([this, nodes] { listen(nodes); });
@@ -187,7 +191,8 @@ void ProcessHost::tell_progress() {
         {"cold_bytes", domain_.store.cold_bytes.load()},
         {"network_bytes", domain_.network_bytes.get()},
         {"work_seconds", static_cast<double>(domain_.total(&WorkerState::work_nanoseconds)) * 1e-9},
-        {"fraction", domain_.progress.load()},
+        {"fraction", domain_.progress.whole()},
+        {"parts", domain_.progress.parts()},
         {"note", note},
         {"histories_would_fit", would_fit},
         {"histories_would_not_fit", lacks_histories && !would_fit},
@@ -229,6 +234,18 @@ void ProcessHost::append_to_result(const report& /*result*/, std::size_t file, B
   write_result([&] { files_.append(file, piece); });
 }
 
+std::uint64_t ProcessHost::append_to_segment(Bytes bytes) {
+  std::uint64_t offset = 0;
+  write_result([&] { offset = segment_.append(bytes); });
+  return offset;
+}
+
+std::optional<Segment> ProcessHost::close_segment() {
+  std::optional<Segment> segment;
+  write_result([&] { segment = segment_.close(); });
+  return segment;
+}
+
 void ProcessHost::finished(const report& result, const Totals& totals) {
   write_result([&] {
     if (has_keeper()) return tell_done(result, totals);
@@ -261,9 +278,11 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
   for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   tell({{"type", "done"},
+        {"parts", domain_.progress.parts()},
         {"text_file", "text"},
         {"text_blob", files_.blob_of(files.size())},
         {"files", files},
+        {"spread", segment_.describe(totals.segments)},
         {"tasks", totals.tasks},
         {"restored_tasks", totals.restored_tasks},
         {"leaked_promises", totals.leaked_promises},

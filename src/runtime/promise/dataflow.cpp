@@ -6,6 +6,7 @@
 #include "runtime/promise/exchange.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/shipping.hpp"
+#include "runtime/promise/withholding.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -129,7 +130,7 @@ void Dataflow::stop_watching(Task& task) { domain().watched.lock(*this, task.spe
 
 void Dataflow::admit(Task& task, Epoch epoch) {
   // A task that may have begun must not be withheld by a later attempt.
-  if ((task.spec.flags & TaskSpec::group) != 0 && !is_withheld(domain(), task.spec)) [[unlikely]] {
+  if ((task.spec.flags & TaskSpec::group) != 0 && !is_worth_withholding(domain(), task)) [[unlikely]] {
     task.spec.flags &= ~TaskSpec::group;
   }
   if ((task.spec.flags & (TaskSpec::duties | TaskSpec::scoped)) != 0) [[unlikely]] {
@@ -141,8 +142,7 @@ void Dataflow::admit(Task& task, Epoch epoch) {
   // Release publishes the task to a checkpoint's scan.
   task.result->task_epoch.store(epoch, std::memory_order_release);
   if (is_withheld(domain(), task.spec)) [[unlikely]] {
-    domain().withheld_tasks.fetch_add(1);
-    return;
+    return withhold(*this, task);
   }
   task.input_count == 0 ? make_ready(task) : wait(task, task.waiters());
 }
