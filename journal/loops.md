@@ -28,19 +28,19 @@ Tasks now differ between runs, and an error's text named the task. It now names 
 ## Figures
 
 Eight cores of a quiet host, three runs in turn: medians in ms. Each is of a loop that has run before. The rows under 10^6 are means of 200 loops, the first included, beside one plain thread.
-They are of the version with no barriers. On a busy host the barriers were within the noise, which was 30%.
+4e8ca06 took turns with the version that had no barriers, and the last column is of a later sitting.
 
-| | Plain | 4e8ca06 | Now | What gained |
-|---|---|---|---|---|
-| Sum of 10^4 squares | 0.009 | 1.75 | 0.029 | The tasks |
-| 10^5 | 0.095 | 1.79 | 0.058 | The tasks |
-| 10^7 | 3.3 | 20.9 | 2.2 | The mode |
-| 10^8 | 20 | 202 | 19 | The mode |
-| `parallel_for`, 10^7 doubles, and a task that reads them | 12 | 230 | 12 | Pieces, and [reading in place](values.md#reading-in-place) |
-| 10^8 | 97 | not run | 102 | |
-| The sum of 10^7 on 4 stand-ins × 2 | | 137 | 5.0 | |
-| `parallel_for` of 10^7 there | | 325 | 48 | |
-| A histogram of 10^6, whose terms are 256 bins | 1.6 | 12 | 10, **missed** | |
+| | Plain | 4e8ca06 | No barriers | What gained | Now; plain beside it |
+|---|---|---|---|---|---|
+| Sum of 10^4 squares | 0.009 | 1.75 | 0.029 | The tasks | 0.049 (0.028 to 0.050); 0.009 |
+| 10^5 | 0.095 | 1.79 | 0.058 | The tasks | 0.064; 0.094 |
+| 10^7 | 3.3 | 20.9 | 2.2 | The mode | 2.3; 2.5 |
+| 10^8 | 20 | 202 | 19 | The mode | 19; 17 |
+| `parallel_for`, 10^7 doubles, and a task that reads them | 12 | 230 | 12 | Pieces, and [reading in place](values.md#reading-in-place) | 15; 10 |
+| 10^8 | 97 | not run | 102 | | 119; 94 |
+| The sum of 10^7 on 4 stand-ins × 2 | | 137 | 5.0 | | |
+| `parallel_for` of 10^7 there | | 325 | 48 | | |
+| A histogram of 10^6, whose terms are 256 bins | 1.6 | 12 | 10 | | 6.4, **missed**; 1.5 |
 
 ## What is still slow
 

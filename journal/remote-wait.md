@@ -103,7 +103,7 @@ On 2 × 16 a wait takes 6.0 to 6.5 µs, with 16 in a packet, and none of the cha
 | 2 × 16, on a host that took a sixth of the time away | 15 | 8 | 6 | 3 | 21 | 14 | 30 |
 
 In an undisturbed run on 2 × 16, one lock of the kernel's had 8.5%. We took it for epoll's, but it was the page table's. A fresh page of windows was read before it was written, so it faulted twice, and the second fault interrupted all 16 cores with that lock held.
-It is now written first. Apart from faults and idling, each part costs about as much for each wait as on 8 × 2.
+It is now written first. That concerns the first pass: the timed one took 6.3 µs against 6.4, in six runs. Apart from faults and idling, each part costs about as much for each wait as on 8 × 2.
 
 | Two runs each, in turn, µs | 2 × 16 | 8 × 2 |
 |---|---|---|
@@ -119,7 +119,7 @@ A third round met a disturbed host, in which these three took 9.5 to 11.1 agains
 | One epoll set | Only the [lookout](chains-and-batches.md#who-polls), and workers whose last poll brought something, call it. |
 | The housekeeper's scan | It comes less often as workers are added, and had under 0.1% of the samples on 2 × 16. |
 | One thread that saves | [Several do](younger-cuts.md). |
-| Nodes that never drive a socket | Still so. The default is one node for a machine. |
+| Nodes that never drive a socket | Still so. The H-LU at 32,768 on two machines takes 1.88 to 1.95 s with 16 nodes of one worker each, and 1.69 to 1.72 with the default of one node of 16. That 12% bounds the gain. Sockets and TLS sessions are the first process's own, so the others would each need connections to every peer, or OpenSSL's state in the shared heap. Neither was built. |
 | NUMA | [Built](workers-on-one-core.md#numa-nodes), but never timed. |
 
 ## A loop that spawns to other machines

@@ -114,3 +114,29 @@ These are the least and the median ns a task in seven alternating runs of `fib(3
 
 With that, `troth-bench empty` on one worker of a quiet machine took 138 ns, against 105 for 0.2.0 under GCC (medians of three). A profile then showed 5% in stalls from Clang's copying
 of `spawn`'s arguments, which are now taken by reference, and 4% in reading the x87 flags.
+
+## Why `empty` stays above oneTBB's
+
+The aim is 0.7 of oneTBB's time, which is 0.58 of 4e8ca06's. It is **missed**: on 1 × 16, nine runs in turn had medians of 178 ns against 171 for 4e8ca06.
+
+**Roofline.** Under Callgrind a task is about 1,600 instructions, and the quickest runs take 90 ns, so the core already retires four or five in a cycle. The aim needs about 900.
+oneTBB's task has no name, no encoded arguments, no promise and nothing for a checkpoint.
+
+| Profile | Spawn | Start | Finish and free | The program's code and codec | Forward | Parcels | Queue | Wait |
+|---|---|---|---|---|---|---|---|---|
+| Instructions a task | 340 | 320 | 265 | 250 | 150 | 110, from 195 | 85 | 45 |
+
+By time, atomic updates are 15% and the floating-point mode 10%. Three things were kept: a path for small parcels; inlining `make_child`, which leaves tables and dropped work costing about 25 instructions, not 55; and aligning one store,
+which had 5% of one profile, probably for crossing a page. Together they took 191 ns (181 to 232) against 205 (202 to 239), in six runs.
+
+The same runs tried leaving parts out, to bound what any design for them could gain. They are in `experiments/empty-task.patch`, and all but the first break a guarantee.
+
+| Without | Median, ns | Range |
+|---|---|---|
+| The setter's exchange, when the only other reference is the waiter's | 201 | 164 to 215 |
+| The look for traps in each call | 199 | 181 to 211 |
+| Any care for the floating-point mode | 197 | 178 to 222 |
+| Bookmarks | 189 | 164 to 206 |
+| All of these | 183 | 158 to 195 |
+
+So no trimming reaches the aim. It needs a child that runs inside its spawn, with no record, parcel or cell until a thief or a cut asks for one. That was not built: a parent that goes on after its spawn could not be stolen without a stack of its own.

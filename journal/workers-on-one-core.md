@@ -26,6 +26,8 @@ A move narrows the thread's mask to the free CPUs and widens it again. Only work
 
 So a third of what is left is each node's first touch of small pages. A job pays that once, and it is not worth 16 MiB to every small job.
 
+In three turns with and without moves, the H-LU at 65,536 took 4.60 s against 4.61 on 1 × 32, and 6.23 against 6.22 on 8 × 4. Over TCP on 8 × 2, `tiled-lu` reached 65 to 66% against 65 to 70, and `hop` took 17 to 23 µs against 17 to 20.
+
 ## NUMA nodes
 
 The same move takes a worker back to its NUMA node. Each node has a share of the workers by its allowed CPUs, and the heap is interleaved over them. Both happen only if no one node could hold all the workers.
