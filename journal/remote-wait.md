@@ -45,7 +45,7 @@ After the first step, each gain is within the noise by itself. In shared memory 
 The H-LU holds. Simulated on 8 × 4 with 32,768 unknowns and two seeds, it took 3.13 to 3.14 s against 3.14 to 3.15 on the virtual cluster, and 1.49 s both ways on Ethernet. On 8 × 4 stand-ins that shared 6 cores,
 16,384 unknowns took 34 to 39 s of CPU against 35 to 38, with the same digest. It counts 17% more operations. That is probably because every chain of releases now raises a notice, where only the last used to.
 
-`campaign.py` ran 1.2 × 10^8 racing waits over TCP and 2.5 × 10^7 between processes, with no fault. That is short of 10^9.
+`campaign.py` ran 1.2 × 10^8 racing waits over TCP and 2.5 × 10^7 between processes, with no fault. That is short of 10^9. Commit cc3077c4 later passed that many: 7 × 10^8 between threads, 2.5 × 10^8 between processes and 5 × 10^7 over TCP.
 
 ## Designs that were weighed and not built
 
