@@ -185,7 +185,7 @@ void ResultWriter::tend() {
     if (!writing_.empty()) {
       is_busy_.store(true);
       host_.in_background([this, bytes = bytes_in_window_ + unfetched_bytes_] {
-        prepare_files(bytes);
+        has_open_segments_ ? host_.expect_result(bytes) : prepare_files(bytes);
         if (std::ranges::all_of(writing_, [this](const Piece& piece) { return append(piece); }))
           is_busy_.store(false);
       });

@@ -1,4 +1,5 @@
-// A domain's segment on its way to the disk. Failures throw std::system_error.
+// A domain's segment on its way to the disk. Until it is closed it has the name of one of a result's files,
+// so those must not begin sooner. Failures throw std::system_error.
 #pragma once
 
 #include "launch/launch.hpp"

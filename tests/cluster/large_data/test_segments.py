@@ -48,7 +48,7 @@ class WritingTest(StripedCase):
         victim = self.machine("m3")["keeper_pid"]
         self.stripes("write", PIECES, options=("--id", "a"))
         folder = self.folder("m3")
-        eventually("it writes", lambda: any(folder.glob("work/*/result/*segment-*")) or len(self.kept()) > 2)
+        eventually("it writes", lambda: any(folder.glob("work/*/result/*")) or len(self.kept()) > 2)
         os.kill(victim, signal.SIGKILL)
         report = self.wait("a")
         self.assert_fetched_right()
