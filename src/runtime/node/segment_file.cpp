@@ -12,7 +12,10 @@ std::uint64_t SegmentFile::append(Bytes bytes) {
   if (bytes_ == 0) {
     // With the domain in it, no two segments have one hash.
     const std::string start = fmt::format("{}{}\n", launch_.segment_line, launch_.domain);
-    files_.begin(fmt::format("file-{}", launch_.domain), std::as_bytes(std::span(start)));
+    const auto own = launch_.domains.begin() + launch_.domain;
+    const auto place_on_machine =
+        std::ranges::count(launch_.domains.begin(), own, own->machine, &launch::Domain::machine);
+    files_.begin(fmt::format("file-{}", place_on_machine), std::as_bytes(std::span(start)));
     bytes_ = start.size();
   }
   files_.append(0, bytes);
