@@ -22,6 +22,8 @@
 #include "runtime/domain/links.hpp"
 #include "runtime/domain/logical_machines.hpp"
 #include "runtime/domain/memos.hpp"
+#include "runtime/domain/names.hpp"
+#include "runtime/domain/outbox.hpp"
 #include "runtime/domain/outlet.hpp"
 #include "runtime/domain/peer_loads.hpp"
 #include "runtime/domain/resting.hpp"
@@ -54,6 +56,8 @@ struct Attempt {
   std::shared_ptr<Disk> bundles{};
   std::map<std::string, launch::PlacedInput> placed_inputs{};  // by name
   std::string input_socket{};
+  std::shared_ptr<Disk> envelopes{};  // see launch/mail.hpp
+  std::string envelope_prefix{};
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
@@ -160,6 +164,7 @@ struct Domain {
   ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
   std::atomic<Waiter*> newly_withheld{nullptr};
+  Outbox outbox{};
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
   std::atomic<bool> has_watched{false};
@@ -169,6 +174,11 @@ struct Domain {
 
 inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {
   return (spec.flags & TaskSpec::group) != 0 && domain.attempt.kind == Attempt::Kind::trunk;
+}
+
+// Such a task is domain 0's, whatever its hints.
+inline bool is_for_root_domain(const Domain& domain, const TaskSpec& spec) {
+  return is_withheld(domain, spec) || spec.kind == receive_kind;
 }
 
 }  // namespace troth::runtime

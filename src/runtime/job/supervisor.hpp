@@ -1,13 +1,14 @@
 // Starts the job and finds its end. Domain 0 decides; the others only answer.
 //
 // The job is *quiet* when two waves in a row find every domain idle and the same number of messages sent and
-// received: nothing runs, and nothing can start. A quiet job has either ended, stalled for memory or
-// deadlocked.
+// received: nothing runs, and nothing can start. A quiet job has ended, stalled for memory or deadlocked,
+// unless it waits for groups or messages.
 #pragma once
 
 #include "runtime/job/group_run.hpp"
 #include "runtime/job/groups.hpp"
 #include "runtime/job/host.hpp"
+#include "runtime/job/mail.hpp"
 #include "runtime/job/result_writer.hpp"
 #include "runtime/job/stall_breaker.hpp"
 #include "runtime/job/unread_errors.hpp"
@@ -55,6 +56,7 @@ class Supervisor {
   ErrorRounds& error_rounds() { return error_rounds_; }
   Sweeper& sweeper() { return sweeper_; }
   Groups& groups() { return groups_; }
+  Mail& mail() { return mail_; }
   [[nodiscard]] Instant next_deadline() const {
     return std::min({next_wave_, next_look_, stall_breaker_.next_deadline(),
                      asks_if_busy_ ? Instant::max() : groups_.patient_until()});
@@ -71,6 +73,7 @@ class Supervisor {
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
+  void await_messages(const Answer& quiet);
   void report_deadlock(std::uint64_t stuck);
   void start_writing();
   void drop_result();
@@ -91,6 +94,8 @@ class Supervisor {
   Sweeper sweeper_{context_};
   Groups groups_{context_, host_};
   GroupEnding ending_{context_, host_};
+  Mail mail_{context_, host_};
+  std::uint32_t waves_for_messages_ = 0;
   Duration path_{};
   Cell* root_ = nullptr;
   Parcel* result_ = nullptr;
