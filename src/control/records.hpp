@@ -289,14 +289,15 @@ struct Signal {
   std::uint32_t attempt = 0;
   Checkpoint committed;
   std::int64_t abandoned_epoch = -1;
-  bool started = false;            // on every machine
-  bool started_somewhere = false;  // which is said only if others are slow to
-  bool failing = false;            // check the program and inputs, before the job is blamed
-  bool finishing = false;          // measure the nodes and end them
-  bool paused = false;             // start no task, and make a final cut
+  bool started = false;               // on every machine
+  bool started_somewhere = false;     // which is said only if others are slow to
+  bool failing = false;               // check the program and inputs, before the job is blamed
+  bool finishing = false;             // measure the nodes and end them
+  bool paused = false;                // start no task, and make a final cut
+  double seconds_between_losses = 0;  // or 0
 };
 TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, failing, finishing,
-           paused)
+           paused, seconds_between_losses)
 
 // Why an attempt cannot go on, as one machine sees it. Of several, the earliest here is likeliest the cause.
 enum class Trouble {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t named_obstacles = 3;
 // A forecast of the time that is left is too rough to refuse a restart that is this short.
+constexpr Duration least_final_cut = 1s;
 constexpr Duration cheap_restart = 5s;
 
 class Allotter {
@@ -188,11 +189,17 @@ std::vector<Grant> allot(const Names& machines, const std::vector<Bid>& bids, Na
 std::optional<std::size_t> least_to_grow_to(const Growth& growth) {
   // So restarts never take most of the time, however machines come and go.
   if (growth.running < growth.restart) return std::nullopt;
-  if (growth.restart <= cheap_restart && (!growth.left || *growth.left > 4 * growth.restart))
-    return growth.machines + 1;
-  const Duration left = growth.left.value_or(growth.in_all);
   // The final cut and the cold caches cost about as much again as the restart.
-  const Duration gainful = left - 2 * growth.restart;
+  Duration cost = 2 * growth.restart;
+  Duration left = growth.left.value_or(growth.in_all);
+  if (growth.between_losses) {
+    // The next loss brings it every free machine for nothing.
+    left = std::min(left, *growth.between_losses);
+    cost += least_final_cut;
+  } else if (growth.restart <= cheap_restart && (!growth.left || left > 2 * cost)) {
+    return growth.machines + 1;
+  }
+  const Duration gainful = left - cost;
   if (gainful < 1ms) return std::nullopt;
   return static_cast<std::size_t>(static_cast<double>(growth.machines) * (1.0 * left / gainful)) + 1;
 }

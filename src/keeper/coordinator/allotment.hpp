@@ -59,6 +59,7 @@ struct Growth {
   Duration running{};
   Duration in_all{};
   std::optional<Duration> left;
+  std::optional<Duration> between_losses;  // if it keeps losing machines
 };
 [[nodiscard]] std::optional<std::size_t> least_to_grow_to(const Growth& growth);
 

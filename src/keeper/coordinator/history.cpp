@@ -8,6 +8,7 @@ namespace troth::keeper {
 namespace {
 
 constexpr std::size_t max_names = 4;
+constexpr std::size_t counted_losses = 4;
 constexpr std::size_t max_reason_bytes = 300;
 
 Json moment(double at) { return at > 0 ? Json(std::round(at * 1000) / 1000) : Json(); }
@@ -58,6 +59,21 @@ void History::note_casualties(std::vector<Casualty> casualties) {
       {"first_silent_at", moment(casualties.front().heard_at)},
       {"last_heard_at", moment(casualties.back().heard_at)},
       {"given_up_at", moment(std::ranges::max(casualties, {}, &Casualty::given_up_at).given_up_at)}};
+}
+
+Losses latest_losses(const Json& entries, double now) {
+  Losses losses;
+  double since = now;
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    if (!entry->value("lost", Json()).is_null()) {
+      if (losses.count == counted_losses) break;
+      ++losses.count;
+    }
+    since = entry->at("began_at");
+  }
+  if (losses.count != 0)
+    losses.seconds_between = std::max(now - since, 1.0) / static_cast<double>(losses.count);
+  return losses;
 }
 
 }  // namespace troth::keeper

@@ -20,6 +20,7 @@ constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
 // by then.
 constexpr unsigned most_spoilt_moves = 4;
 constexpr Duration shelter_retry = 2s;
+constexpr double most_seconds_between_frequent_losses = 60;
 
 std::string describe_obstacles(const Grant& grant, const Bid& bid) {
   if (grant.jobs.empty()) return "";
@@ -87,6 +88,9 @@ void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual)
   growth.restart += to_duration(current_->tally.longest_task_seconds);
   growth.in_all = growth.running + to_duration(current_->restored_seconds);
   if (const auto left = current_->progress.seconds_left(now())) growth.left = to_duration(*left);
+  if (const Losses losses = latest_losses(record_.history, unix_seconds());
+      losses.count > 1 && losses.seconds_between < most_seconds_between_frequent_losses)
+    growth.between_losses = to_duration(losses.seconds_between);
   bid.most = std::min<std::size_t>(fleet.size(),
                                    record_.submission.machines == 0 ? SIZE_MAX : record_.submission.machines);
   // Once it is paused, most of the price has been paid.

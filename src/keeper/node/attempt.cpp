@@ -195,7 +195,9 @@ void Attempt::follow(const Signal& signal) {
   if (!domains_.empty() && domains_.front().slot.domain == 0 && domains_.front().process) {
     const DomainProcess& root = *domains_.front().process;
     if (signal.committed != before.committed && signal.committed.attempt == order_.attempt) {
-      root.send({{"type", "committed"}, {"epoch", signal.committed.epoch}});
+      root.send({{"type", "committed"},
+                 {"epoch", signal.committed.epoch},
+                 {"seconds_between_losses", signal.seconds_between_losses}});
     }
     if (signal.abandoned_epoch != before.abandoned_epoch) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});

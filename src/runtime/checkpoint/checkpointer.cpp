@@ -1,5 +1,8 @@
 #include "runtime/checkpoint/checkpointer.hpp"
 
+#include <cmath>
+
+#include "base/seconds.hpp"
 #include "launch/copies.hpp"
 #include "runtime/checkpoint/saver.hpp"
 #include "runtime/task/cut.hpp"
@@ -217,14 +220,21 @@ void Checkpointer::start() {
   if (domain_.attempt.checkpoints && domain_.index == 0) schedule();
 }
 
+Duration Checkpointer::priced_interval() const {
+  const Duration thrifty = last_cost_ * (domain_.alone() ? lone_cost_share : cost_share);
+  if (seconds_between_losses_ == 0) return thrifty;
+  // With this one, checkpoints cost as much as the work that losses repeat, and the sum is least.
+  const double cost = std::chrono::duration<double>(last_cost_).count();
+  return std::min(thrifty, to_duration(std::sqrt(2 * cost * seconds_between_losses_)));
+}
+
 void Checkpointer::schedule() {
   if (!wave_done_ || !committed_) return;
   const Duration shortest = domain_.attempt.number == 1 && epoch_ == 0 ? first_interval : shortest_interval;
-  const std::int64_t share = domain_.alone() ? lone_cost_share : cost_share;
   // One that failed may have been short of memory or room, so the job gets a whole interval without one.
   const Instant from = *committed_ && !fixed_interval_ ? cut_at_ : domain_.clock.now();
   next_ =
-      from + fixed_interval_.value_or(std::clamp<Duration>(last_cost_ * share, shortest, longest_interval));
+      from + fixed_interval_.value_or(std::clamp<Duration>(priced_interval(), shortest, longest_interval));
 }
 
 void Checkpointer::settled(Epoch epoch, bool committed) {

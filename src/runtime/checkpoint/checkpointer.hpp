@@ -38,6 +38,8 @@ class Checkpointer final : public Checkpoints {
   // For domain 0.
   void start();
   void put_off(Instant until) override { not_before_ = until; }
+  // 0 means that the job has lost no machine.
+  void expect_losses(double seconds_between) { seconds_between_losses_ = seconds_between; }
   void settled(Epoch epoch, bool committed);
   void tend(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -70,6 +72,7 @@ class Checkpointer final : public Checkpoints {
   [[nodiscard]] double paid_share() const;
   std::optional<Answer> when_saved();
   void drain();
+  [[nodiscard]] Duration priced_interval() const;
   void schedule();
 
   Domain& domain_;
@@ -102,6 +105,7 @@ class Checkpointer final : public Checkpoints {
   Instant not_before_;
   Instant cut_at_;
   Duration last_cost_{};
+  double seconds_between_losses_ = 0;
   std::uint64_t work_at_cut_ = 0;
   bool wave_done_ = true;
   std::optional<bool> committed_ = true;

@@ -148,8 +148,10 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
 void ProcessHost::obey(const nlohmann::json& order) {
   const std::string type = order.at("type");
   if (type == "committed" || type == "abandoned") {
-    threads_->with_agent(
-        [&](Agent& agent) { agent.checkpoint_settled(order.at("epoch"), type == "committed"); });
+    threads_->with_agent([&](Agent& agent) {
+      agent.expect_losses(order.value("seconds_between_losses", 0.0));
+      agent.checkpoint_settled(order.at("epoch"), type == "committed");
+    });
   } else if (type == "pause" || type == "go_on") {
     Epoch epoch = 0;
     threads_->with_agent([&](Agent& agent) { epoch = agent.pause(type == "pause"); });
