@@ -18,6 +18,7 @@ struct CheckpointCopier::State {
   std::size_t wanted;
 
   std::map<std::uint32_t, FileSizes> synced;  // the files of each domain's last part
+  std::map<std::string, std::pair<std::shared_ptr<Connection>, Instant>> lingering;  // by address
 
   std::mutex mutex;
   std::weak_ptr<Connection> current;
@@ -96,10 +97,12 @@ struct CheckpointCopier::State {
     }
     partner->pace(pace->of(total_bytes(lacking)));
     machine.checkpoints.send_offered(*partner, job, lacking);
+    lingering[address] = {partner, now() + stream_linger};
   }
 
   std::shared_ptr<Connection> connect(const std::string& address) {
-    auto partner = std::make_shared<Connection>(machine.tls, address);
+    auto [partner, until] = std::exchange(lingering[address], {});
+    if (!partner || now() > until) partner = std::make_shared<Connection>(machine.tls, address);
     partner->set_timeout(bulk_timeout);
     const std::lock_guard lock(mutex);
     require_wanted();

@@ -5,8 +5,6 @@
 namespace troth::keeper {
 namespace {
 
-// A connection that is kept for the next checkpoint needs no handshake.
-constexpr std::chrono::seconds stream_linger{3};
 constexpr std::uint32_t most_streams = 16;
 // A repair goes out just as the job has all its inputs to fetch again, so it may take this much longer.
 constexpr std::uint64_t repair_slowness = 4;

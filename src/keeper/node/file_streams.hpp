@@ -9,6 +9,9 @@
 
 namespace troth::keeper {
 
+// A connection that is kept for the next checkpoint needs no handshake.
+inline constexpr std::chrono::seconds stream_linger{3};
+
 struct CopyPace {
   static constexpr std::uint64_t full_speed = std::uint64_t{1} << 40;
 
