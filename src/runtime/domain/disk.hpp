@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "runtime/domain/bytes.hpp"
@@ -15,6 +16,12 @@ class Disk {
   virtual void append(const std::string& name, Bytes bytes) = 0;
   // Returns how much it read, which is less only where the file ends.
   virtual std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) = 0;
+  // The same, for many reads of one file. `name` must outlast it.
+  using Reader = std::function<std::size_t(std::uint64_t offset, std::span<std::byte> into)>;
+  virtual Reader reader_of(const std::string& name) {
+    return
+        [this, &name](std::uint64_t offset, std::span<std::byte> into) { return read(name, offset, into); };
+  }
   // That range will soon be read.
   virtual void expect_read(const std::string& /*name*/, std::uint64_t /*offset*/,
                            std::size_t /*bytes*/) noexcept {}

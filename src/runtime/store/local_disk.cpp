@@ -44,8 +44,15 @@ std::size_t read_at(int descriptor, std::uint64_t offset, std::span<std::byte> i
 }
 
 std::size_t LocalDisk::read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) {
-  const std::filesystem::path path = folder_ / name;
-  return read_at(OpenFile(path, O_RDONLY).descriptor(), offset, into, path);
+  return reader_of(name)(offset, into);
+}
+
+Disk::Reader LocalDisk::reader_of(const std::string& name) {
+  std::filesystem::path path = folder_ / name;
+  auto file = std::make_shared<OpenFile>(path, O_RDONLY);
+  return [path = std::move(path), file = std::move(file)](std::uint64_t offset, std::span<std::byte> into) {
+    return read_at(file->descriptor(), offset, into, path);
+  };
 }
 
 void LocalDisk::expect_read(const std::string& name, std::uint64_t offset, std::size_t bytes) noexcept {

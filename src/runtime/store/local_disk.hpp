@@ -26,6 +26,7 @@ class LocalDisk final : public Disk {
 
   void append(const std::string& name, Bytes bytes) override;
   std::size_t read(const std::string& name, std::uint64_t offset, std::span<std::byte> into) override;
+  Reader reader_of(const std::string& name) override;
   void expect_read(const std::string& name, std::uint64_t offset, std::size_t bytes) noexcept override;
   void link(const std::string& name, const std::string& new_name) override;
   void remove(const std::string& name) override;

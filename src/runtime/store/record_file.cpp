@@ -112,7 +112,8 @@ void RecordReader::fetch(std::span<std::byte> into) {
       // It starts small, for those who want only one record.
       const std::size_t grown = std::clamp(4 * buffer_.size(), first_buffer_bytes, step_bytes);
       if (!direct) buffer_.resize(expected_bytes_ != 0 ? expected_bytes_ : grown);
-      const std::size_t got = disk_.read(file_.name, offset_, direct ? into : buffer_);
+      if (!read_) read_ = disk_.reader_of(file_.name);
+      const std::size_t got = read_(offset_, direct ? into : buffer_);
       if (got == 0) throw Malformed("it is cut short");
       offset_ += got;
       direct ? void(count = got) : void(buffered_ = Bytes(buffer_).first(got));

@@ -86,6 +86,7 @@ class RecordReader {
 
   Disk& disk_;
   const RecordFile& file_;
+  Disk::Reader read_;
   std::uint64_t offset_;  // of what follows the buffered bytes
   std::uint32_t index_;
   std::uint64_t left_ = 0;
