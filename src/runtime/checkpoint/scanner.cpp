@@ -116,11 +116,15 @@ void Scanner::save_block(NewFile*& open, Block& block) {
   add(*open, {0, ThreadContext::retain(block)});
 }
 
+void Scanner::save_lasting_block(Block& block) {
+  save_block(block.size >= least_evicted_bytes ? open_blocks_ : open_values_, block);
+}
+
 // The cells have one parcel. A record that they all are in will do, even if others in it have died.
 void Scanner::save_value(std::span<Cell* const> cells) {
   Parcel& value = *cells.front()->value;
   const ParcelLock hold(value);
-  visit_named_blocks(value, [&](Block& block) { save_block(open_values_, block); });
+  visit_named_blocks(value, [&](Block& block) { save_lasting_block(block); });
   found_.memory_bytes += (cells.size() - 1) * sizeof(Cell);
   const SavedAt old = cells.front()->saved;
   const auto is_in_old = [&](const Cell* cell) {
@@ -173,8 +177,9 @@ void Scanner::scan_task(Cell& cell) {
   if (task.coroutine == nullptr) hold_arguments.emplace(*task.arguments);
   found_.has_coroutines = found_.has_coroutines || task.coroutine != nullptr;
   // A history's blocks outlive the records of its task.
-  visit_named_blocks(
-      task, [&](Block& block) { save_block(task.coroutine != nullptr ? open_values_ : open_tasks_, block); });
+  visit_named_blocks(task, [&](Block& block) {
+    task.coroutine != nullptr ? save_lasting_block(block) : save_block(open_tasks_, block);
+  });
   for (Spill* const spill : spills_of(task)) found_.spills.push_back(&Spills(context_).retain(*spill));
   if (!keep(task.saved, task.coroutine != nullptr ? typical_head_bytes + task.coroutine->history.events.size()
                                                   : record_bytes(*task.arguments))) {

@@ -87,6 +87,7 @@ class Scanner {
   void add(NewFile& file, NewFile::Record record);
   SavedAt add_copy(NewFile*& open, Bytes record);
   void save_block(NewFile*& open, Block& block);
+  void save_lasting_block(Block& block);
   void save_value(std::span<Cell* const> cells);
   void scan_values();
   void scan_task(Cell& cell);
@@ -104,6 +105,8 @@ class Scanner {
   // Tasks die sooner than values, so they go in files of their own.
   NewFile* open_values_ = nullptr;
   NewFile* open_tasks_ = nullptr;
+  // A restore leaves large blocks on the disk, and would have to seek past each to get to the next value.
+  NewFile* open_blocks_ = nullptr;
 };
 
 }  // namespace troth::runtime
