@@ -51,7 +51,8 @@
 //                of which `restored_tasks` had been run before the checkpoint that this attempt began from.
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
-//   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin
+//   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin.
+//                It may give the job's `seconds_between_losses`.
 //   abandoned    {epoch}  to domain 0: it will not commit, and the next may begin
 //   pause        {}       start no more tasks; and in domain 0, cut as soon as the last checkpoint is settled
 //   go_on        {}       the pause is over

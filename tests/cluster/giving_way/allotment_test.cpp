@@ -78,6 +78,12 @@ TEST(Growth, MustRepayARestartThatIsNotCheap) {
   EXPECT_EQ(least_to_grow_to({1000, 30s, 11min, 11min}), 1101);
 }
 
+TEST(Growth, MustPayBeforeTheNextLossWouldBringTheMachines) {
+  EXPECT_EQ(least_to_grow_to({9, 500ms, 5s, 1h, 1h, 10s}), 12);
+  EXPECT_EQ(least_to_grow_to({9, 500ms, 5s, 1h, 1h, 30s}), 10);
+  EXPECT_EQ(least_to_grow_to({2, 500ms, 5s, 1h, 1h, 10s}), 3);
+}
+
 // Plays the coordinator's part, in steps of a second. A job that gives way takes one to stop.
 class Stream {
  public:
