@@ -367,6 +367,20 @@ TEST(History, SumsUpOnlyTheMachinesLostSinceTheAttemptBegan) {
                                       {"given_up_at", 18}}));
 }
 
+TEST(History, TheTimeBetweenLossesFollowsTheLatestFew) {
+  Json entries = Json::array();
+  History(entries).begin(1, 2, 100);
+  const auto lose_at = [&](double at) {
+    History(entries).note_casualties({{"lost", at, at}});
+    History(entries).begin(2, 2, at);
+  };
+  lose_at(1000);
+  EXPECT_EQ(seconds_between_losses(entries, 1000), 0);
+  for (const double at : {1010, 1020, 1030, 1040}) lose_at(at);
+  EXPECT_EQ(seconds_between_losses(entries, 1040), 10);
+  EXPECT_EQ(seconds_between_losses(entries, 1400), 100);
+}
+
 TEST(History, NamesALostMachineAlthoughTheClockWasSetBack) {
   Json entries = Json::array();
   History(entries).begin(1, 2, 100);

@@ -8,7 +8,7 @@ namespace troth::keeper {
 namespace {
 
 constexpr std::size_t max_names = 4;
-constexpr std::size_t counted_losses = 4;
+constexpr unsigned counted_losses = 4;
 constexpr std::size_t max_reason_bytes = 300;
 
 Json moment(double at) { return at > 0 ? Json(std::round(at * 1000) / 1000) : Json(); }
@@ -61,19 +61,17 @@ void History::note_casualties(std::vector<Casualty> casualties) {
       {"given_up_at", moment(std::ranges::max(casualties, {}, &Casualty::given_up_at).given_up_at)}};
 }
 
-Losses latest_losses(const Json& entries, double now) {
-  Losses losses;
+double seconds_between_losses(const Json& entries, double now) {
+  unsigned losses = 0;
   double since = now;
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
     if (!entry->value("lost", Json()).is_null()) {
-      if (losses.count == counted_losses) break;
-      ++losses.count;
+      if (losses == counted_losses) break;
+      ++losses;
     }
     since = entry->at("began_at");
   }
-  if (losses.count != 0)
-    losses.seconds_between = std::max(now - since, 1.0) / static_cast<double>(losses.count);
-  return losses;
+  return losses < 2 ? 0 : std::max(now - since, 1.0) / losses;
 }
 
 }  // namespace troth::keeper

@@ -38,11 +38,7 @@ class History {
   Json& entries_;
 };
 
-// The latest few attempts that lost a machine.
-struct Losses {
-  std::size_t count = 0;
-  double seconds_between = 0;  // with the time since the last; 0 if there was none
-};
-[[nodiscard]] Losses latest_losses(const Json& entries, double now);
+// The mean for the latest few attempts that lost a machine, with the time since. It is 0 before the second.
+[[nodiscard]] double seconds_between_losses(const Json& entries, double now);
 
 }  // namespace troth::keeper

@@ -369,7 +369,7 @@ void Job::settle_checkpoint() {
     checkpointed_on_ = current_->run.order().machines;
     if (gives_way_at_commit(checkpoint.epoch)) return;
     current_->signal.committed = checkpoint;
-    current_->signal.seconds_between_losses = latest_losses(record_.history, unix_seconds()).seconds_between;
+    current_->signal.seconds_between_losses = seconds_between_losses(record_.history, unix_seconds());
     publish(signal_prefix, current_->signal);
   });
 }

@@ -88,9 +88,9 @@ void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual)
   growth.restart += to_duration(current_->tally.longest_task_seconds);
   growth.in_all = growth.running + to_duration(current_->restored_seconds);
   if (const auto left = current_->progress.seconds_left(now())) growth.left = to_duration(*left);
-  if (const Losses losses = latest_losses(record_.history, unix_seconds());
-      losses.count > 1 && losses.seconds_between < most_seconds_between_frequent_losses)
-    growth.between_losses = to_duration(losses.seconds_between);
+  if (const double seconds = seconds_between_losses(record_.history, unix_seconds());
+      seconds > 0 && seconds < most_seconds_between_frequent_losses)
+    growth.between_losses = to_duration(seconds);
   bid.most = std::min<std::size_t>(fleet.size(),
                                    record_.submission.machines == 0 ? SIZE_MAX : record_.submission.machines);
   // Once it is paused, most of the price has been paid.
