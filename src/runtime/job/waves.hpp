@@ -17,6 +17,7 @@ enum class Inquiry : std::uint8_t {
   tables,
   deadlock,
   give_up,
+  busy,
   // Errors that no task read: job/unread_errors.hpp.
   catches,
   errors,
