@@ -82,5 +82,5 @@ On 70 stand-ins the coordinator was killed, and every survivor kept its processe
 ## Missed
 
 - **A loop of `hmatrix::factor` has no groups yet.** The runtime keeps a factor and its solves in one group. But a program that keeps `lu` would have its factors copied out, and nothing can tell their size beforehand.
-- **Six systems with one machine at a tenth** should take about 1.7 to 2.0 times as long, where the target is 1.5: the slow one moves only when another has finished. The model gives under 2.1. `stragglers.py` was not run.
+- A slow group moved only when another had finished. [That has since changed.](slow-groups.md)
 - The loss of the machine that holds the trunk's copy restarts the trunk's nodes on the root's machine. No group stops.
