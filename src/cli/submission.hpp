@@ -9,6 +9,8 @@ namespace troth::cli {
 struct JobOptions {
   Names command;
   Names inputs;
+  Names shared_inputs;
+  fs::path out;       // for the machines to write to
   Names environment;  // NAME=VALUE or NAME
   Names keeper_variables;
   bool has_callers_environment = false;
@@ -20,6 +22,7 @@ struct JobOptions {
   bool no_checkpoints = false;
   bool trace = false;
   bool reads_standard_input = false;
+  bool whole_result = false;
 };
 
 struct Parcel {

@@ -25,6 +25,9 @@
 
 namespace troth::keeper {
 
+// From this size on, it pays to make the second copy of a file while the first is still being written.
+inline constexpr std::uint64_t least_overlapped_bytes = std::uint64_t{16} << 20;
+
 // No machine that answered has the blob.
 class NoCopy : public std::runtime_error {
  public:
@@ -60,6 +63,8 @@ class BlobStore {
   // Adds what `fill` writes. Throws if that is not `expected`, which makes it an upload: that stays for as
   // long as others follow it, since its job comes only after the last.
   Blob add(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected = {});
+  // The same for a part of a result that is in `file`, which it takes. Throws if that has another hash.
+  void adopt(const fs::path& file, const std::string& hash);
   // Returns the blob's path in the cache, having fetched it from `relay` (which may be "") or `sources`.
   // Once it is `over`, it gives way to a caller who would not use its source, which may be a slow one.
   fs::path obtain(const Blob& blob, const std::string& relay, const Names& sources,
@@ -74,6 +79,13 @@ class BlobStore {
   void require_inodes() const;
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
   void serve(Connection& client, const Json& request);
+  // Gives `sink` a copy that find() has named, and returns whether that was still sound.
+  bool read_checking(const fs::path& path, const Blob& blob, const Sink& sink);
+  // Throws NoCopy if no copy here is sound.
+  [[nodiscard]] launch::InputChecksums checksums_of(const Blob& blob);
+  // As keeper::read_extents(), from any copy here. One that fails is checked at the next scrub.
+  [[nodiscard]] std::optional<std::string> read_extents(const std::string& job, const Blob& blob,
+                                                        std::span<const launch::Extent> extents);
 
   // Makes one durable copy for `node` of this machine, and returns its path.
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
@@ -97,6 +109,7 @@ class BlobStore {
   struct Verified {
     std::string hash;
     Instant at;
+    std::optional<launch::InputChecksums> checksums{};  // if it was read for that
   };
 
   struct Search {
@@ -108,7 +121,7 @@ class BlobStore {
     }
   };
 
-  // A blob that is being fetched. Guarded by mutex_, except for `file` and `source`.
+  // A blob that is being fetched or uploaded. Guarded by mutex_, except for `file` and `source`.
   struct Arrival {
     Descriptor file;
     std::string source;
@@ -142,6 +155,9 @@ class BlobStore {
   [[nodiscard]] bool fetch_from(const std::string& address, const Blob& blob, bool expected,
                                 const std::atomic<bool>& over);
   Blob admit(const std::function<void(const Sink&)>& fill, const std::optional<Blob>& expected);
+  // Appends to `draft`. For as long as it lasts, the bytes are passed on to those who expect the blob.
+  [[nodiscard]] Sink arrive(Draft& draft, const Blob& blob, const std::string& source,
+                            std::function<bool()> is_over);
   Blob admit(Draft& draft);
   [[nodiscard]] std::vector<Cached> idle_files();  // the latest used first
   void drop_if_idle_for(const Cached& file, Duration time);

@@ -30,9 +30,9 @@ Json refusal(const std::string& why) { return {{"refused", why}}; }
 
 Json unended(const std::string& id) { return refusal("job " + id + " has not ended; cancel it first"); }
 
-std::set<std::string> kept_names_of(const JobRecord& job) {
+std::set<std::string> kept_names_of(const JobRecord& job, const KeptFile& file) {
   std::set<std::string> names;
-  for (const Blob& blob : kept_blobs(job)) names.insert(kept_name(job.submission.id, blob));
+  for (const Blob& blob : file.blobs) names.insert(kept_name(job.submission.id, blob));
   return names;
 }
 
@@ -49,7 +49,8 @@ std::string describe_stranded(Names jobs, const Names& machines) {
 // Whether its answer could differ if something were set aside.
 bool needs_canvass(const Json& request) {
   const std::string type = request.at("type");
-  return type == "lives" || type == "retire" || (type == "forget" && !request.value("force", false)) ||
+  return request.contains("source_receipts") || type == "lives" || type == "retire" ||
+         (type == "forget" && !request.value("force", false)) ||
          (request.contains("receipt") && request.value("life", "").empty());
 }
 
@@ -97,9 +98,11 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   // The catalog is about to be replaced, so a copy counts only if its machine has just read it.
   std::map<std::string, std::set<std::string>> sound;
   for (const JobRecord& job : stored.jobs) {
-    if (std::ranges::none_of(job.copies, goes)) continue;
-    for (const Copy& copy : job.copies) {
-      if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job));
+    for (const KeptFile& file : kept_files(job)) {
+      if (std::ranges::none_of(file.copies, goes)) continue;
+      for (const Copy& copy : file.copies) {
+        if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job, file));
+      }
     }
   }
   for (auto& [machine, names] : sound) {
@@ -117,11 +120,13 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   }
   Names stranded;
   for (const JobRecord& job : stored.jobs) {
-    const auto stays = [&](const Copy& copy) {
-      return !goes(copy) && std::ranges::includes(sound[copy.machine], kept_names_of(job));
+    const auto is_stranded = [&](const KeptFile& file) {
+      const auto stays = [&](const Copy& copy) {
+        return !goes(copy) && std::ranges::includes(sound[copy.machine], kept_names_of(job, file));
+      };
+      return std::ranges::any_of(file.copies, goes) && std::ranges::none_of(file.copies, stays);
     };
-    if (std::ranges::any_of(job.copies, goes) && std::ranges::none_of(job.copies, stays))
-      stranded.push_back(job.submission.id);
+    if (std::ranges::any_of(kept_files(job), is_stranded)) stranded.push_back(job.submission.id);
   }
   return stranded.empty() ? "" : describe_stranded(stranded, machines);
 }
@@ -138,6 +143,11 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   roster_,
                   [this] { request_advance(); },
                   std::bind_front(&Repairer::sight_result, &repairer_),
+                  [this](const std::string& name) {
+                    const JobName parts(name);
+                    return find_job(parts.id, parts.key);
+                  },
+                  std::bind_front(&Repairer::abandon_segments, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
       repairer_(leadership_, jobs_, deleted_),
@@ -387,6 +397,7 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
       lives.push_back({{"job", entry->name},
                        {"life", is_whole ? entry->life : ""},
                        {"result", entry->result_blob.hash},
+                       {"token", entry->token},
                        {"set_aside", true}});
       continue;
     }
@@ -396,6 +407,8 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     if (!doubt.empty()) return reply_if_current(refusal(doubt), reply);
     if (job == nullptr) return reply_if_current(refusal("there is no job " + text), reply);
     if (!job->ended()) return reply_if_current(unended(text), reply);
+    if (const std::string objection = objection_to_deleting(name.id); !objection.empty())
+      return reply_if_current(refusal(objection), reply);
     if (const auto other = others.find(job->record().life); other != others.end()) {
       return reply_if_current(
           refusal(fmt::format("job {} has a result that is set aside; delete {} first", text, other->second)),
@@ -404,7 +417,8 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     chosen[job->record().sequence] = job;
   }
   for (const auto& [id, job] : jobs_) {
-    if (job->ended() && !request.contains("jobs") && !others.contains(job->record().life))
+    if (job->ended() && !request.contains("jobs") && !others.contains(job->record().life) &&
+        queue_.reader_of(id) == nullptr)
       chosen[job->record().sequence] = job.get();
   }
   for (const auto& [sequence, job] : chosen) {
@@ -502,12 +516,44 @@ bool Coordinator::admits(const Json& request, const Submission& submission, cons
   return false;
 }
 
+std::string Coordinator::objection_to_sources(const Json& request, const Submission& submission) const {
+  const Json receipts = request.value("source_receipts", Json::object());
+  for (const auto& [input, source] : submission.sources) {
+    const JobName name(source.job);
+    std::string doubt = name.key.empty() ? doubt_of(name.id, receipts.value(name.id, "")) : "";
+    if (!doubt.empty()) return doubt;
+    const Job* const job = find_job(name.id, name.key);
+    if (job == nullptr || job->is_being_deleted())
+      return fmt::format("the input {} is to come from job {}, which the catalog does not have", input,
+                         source.job);
+  }
+  return "";
+}
+
+std::string Coordinator::objection_to_deleting(const std::string& id) const {
+  const Job* const reader = queue_.reader_of(id);
+  if (reader == nullptr) return "";
+  return fmt::format("job {} reads the result of job {}; wait for it to end, or cancel it",
+                     reader->record().submission.id, id);
+}
+
+std::optional<Member> Coordinator::follower_for(const std::string& job) const {
+  for (const std::string& name :
+       spare_order(leadership_.machine.self.name, roster_.locations(), std::hash<std::string>()(job))) {
+    if (roster_.is_up(name) && !roster_.is_leaving(name)) return roster_.find(name)->report.member;
+  }
+  return std::nullopt;
+}
+
 void Coordinator::submit(const Json& request, const Reply& reply) {
   const Submission submission = request.at("submission");
   if (const std::string excess = excess_of(submission); !excess.empty()) return reply(refusal(excess));
   if (submission.command.empty()) return reply(refusal("a job needs a program"));
   plain_name(submission.command.front());
   const auto known = jobs_.find(plain_name(submission.id));
+  if (const std::string objection = known == jobs_.end() ? objection_to_sources(request, submission) : "";
+      !objection.empty())
+    return reply_if_current(refusal(objection), reply);
   if (known == jobs_.end() ? !admits(request, submission, reply) : known->second->is_being_deleted()) return;
   const Resumption resumption = request.value("resumption", Resumption{});
   std::unique_ptr<Job>& job = jobs_[submission.id];
@@ -520,7 +566,8 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .submitted_at = unix_seconds(),
                                           .attempts = resumption.checkpoint.attempt,
                                           .checkpoint = resumption.checkpoint,
-                                          .identity = resumption.identity},
+                                          .identity = resumption.identity,
+                                          .places_inputs = resumption.checkpoint.attempt == 0},
                                 false);
     queue_.add(*job);
     active_[sequence] = job.get();
@@ -538,6 +585,7 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
     return reply(refusal(objection));
   }
   asked_at_[submission.id] = now();
+  if (request.contains("follower")) job->look_for_files_on(request["follower"]);
   job->look_for_files_on(request.value("uploaded_to", leadership_.machine.self.name));
   waiters_.push_back({submission.id, job->record().life, false, now(), reply});
   request_advance();
@@ -551,6 +599,8 @@ void Coordinator::record_deletion(const std::string& id, const std::string& life
 
 // `request` is as list_lives() gave it.
 void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
+  if (const std::string token = request.value("token", ""); !token.empty())
+    deleted_.old_results.push_back(token);
   record_deletion(request.at("job"), request.at("life"), request.at("result"));
   ledger_.confirm([this, reply] {
     repairer_.note_unwanted();
@@ -562,6 +612,8 @@ void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
 void Coordinator::remove(Job& job, const Reply& reply) {
   const std::string id = job.record().submission.id;
   if (!job.ended()) return reply_if_current(unended(id), reply);
+  if (const std::string objection = objection_to_deleting(id); !objection.empty())
+    return reply_if_current(refusal(objection), reply);
   if (!job.begin_deletion()) return;
   record_deletion(id, job.record().life, job.record().result.hash);
   erase_job(ledger_, job.record(), [this, id, reply] {

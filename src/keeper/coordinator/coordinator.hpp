@@ -43,6 +43,8 @@ class Coordinator {
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
   [[nodiscard]] const NamedAddresses& dropped() const { return roster_.dropped(); }
+  // The machine that should take the second copy of what is being uploaded here for that job, if any is up.
+  [[nodiscard]] std::optional<Member> follower_for(const std::string& job) const;
 
  private:
   struct Waiter {
@@ -58,6 +60,9 @@ class Coordinator {
   void name_deputies();
   void answer_waiters();
   void erase(const std::string& id);
+  // These two return "" if there is none.
+  [[nodiscard]] std::string objection_to_sources(const Json& request, const Submission& submission) const;
+  [[nodiscard]] std::string objection_to_deleting(const std::string& id) const;
   void submit(const Json& request, const Reply& reply);
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);

@@ -11,11 +11,12 @@
 //    until the catalog has the job as done, and clients hear of that after the holders.
 #pragma once
 
-#include "keeper/coordinator/blob_replicator.hpp"
+#include "keeper/coordinator/delivery.hpp"
 #include "keeper/coordinator/final_cut.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_crew.hpp"
 #include "keeper/coordinator/job_progress.hpp"
+#include "keeper/coordinator/kept_files.hpp"
 #include "keeper/coordinator/part_mover.hpp"
 
 namespace troth::keeper {
@@ -48,6 +49,8 @@ class Job {
   [[nodiscard]] bool is_held() const { return record_.held; }
   [[nodiscard]] bool wants_machines() const;
   [[nodiscard]] bool lacks_inputs() const { return inputs_->out_of_reach(); }
+  // A job whose result it reads, and which is not done or has that out of reach; or null.
+  [[nodiscard]] const Job* awaited_source() const;
   // Null between attempts.
   [[nodiscard]] const Order* attempt() const { return current_ ? &current_->run.order() : nullptr; }
   // Whether it could go on without the machines that are retiring, and keep its work.
@@ -74,9 +77,10 @@ class Job {
   // Returns false if it is too soon, or has begun already. Nothing is written to the record afterwards.
   [[nodiscard]] bool begin_deletion() { return ended() && writes_ == 0 && !std::exchange(deleting_, true); }
   [[nodiscard]] bool is_being_deleted() const { return deleting_; }
-  [[nodiscard]] bool repairing() const {
-    return (result_ && result_->busy()) || (inputs_ && inputs_->busy());
-  }
+  [[nodiscard]] bool repairing() const;
+  // As the catalog has them.
+  [[nodiscard]] std::vector<KeptFile> kept_files() const;
+  [[nodiscard]] bool keeps(const std::string& hash) const;
   // Why the job cannot do without the machine's files yet, or without its work; or "".
   [[nodiscard]] std::string need_of_files(const std::string& machine) const;
   [[nodiscard]] std::string need_of_work(const std::string& machine) const;
@@ -95,8 +99,11 @@ class Job {
   void save(Action then = {});
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
+  [[nodiscard]] std::vector<KeptFiles*> kept_sets() const;
   void guard_inputs();
-  void keep_result(const Blob& result, Names machines);
+  void keep_result(const Blob& result, const std::vector<Blob>& segments);
+  void look_where_sighted(const Sighting& sighting);
+  void end_with_result(Json figures);
   void resume_finishing();
   [[nodiscard]] bool seeks_result();
   [[nodiscard]] Json final_figures() const;
@@ -118,6 +125,9 @@ class Job {
   bool awaits_parts();
   void shelter_checkpoint();
   void record_holders(const Names& machines);
+  // These are in job_sources.cpp. The first gives the job's error, or "".
+  [[nodiscard]] std::string loss_of_source() const;
+  [[nodiscard]] Whereabouts whereabouts() const;
   // These are in job_groups.cpp.
   [[nodiscard]] bool allows_groups() const;
   [[nodiscard]] JobCrew::Look crew_look() const;
@@ -195,7 +205,8 @@ class Job {
   Instant submitted_at_;
   Lifetime lifetime_;
   std::optional<BlobReplicator> inputs_;
-  std::optional<BlobReplicator> result_;
+  std::unique_ptr<KeptFiles> result_;      // its head and segments
+  std::unique_ptr<Delivery> delivery_;     // of that
   std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
   std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
   std::uint64_t sheltered_version_ = 0;    // of the roster
