@@ -58,7 +58,7 @@ struct [[gnu::visibility("hidden")]] Pieces {
 
   static List of(std::vector<T> results) {
     if constexpr (FlatElement<T>) {
-      return {troth::ready(detail::buffer_of(std::span<const T>(results)))};
+      return {troth::ready(detail::copy_to_buffer(std::span<const T>(results)))};
     } else {
       return {troth::ready(std::move(results))};
     }

@@ -78,7 +78,7 @@ std::size_t padding_before(std::size_t count, std::size_t offset) {
 }
 
 template <class T>
-buffer<T> buffer_of(std::span<const T> from) {
+buffer<T> copy_to_buffer(std::span<const T> from) {
   buffer<T> copy(from.size());
   if (!from.empty()) std::memcpy(static_cast<void*>(copy.mutable_data()), from.data(), from.size_bytes());
   return copy;
@@ -149,7 +149,7 @@ class Writer : public Pass {
   // As a buffer, so that its reader finds it aligned.
   template <class T, std::size_t Extent>
   void array(std::span<T, Extent> from) {
-    add_buffer<std::remove_const_t<T>>(Access::share(detail::buffer_of(std::span<const T>(from)), true));
+    add_buffer<std::remove_const_t<T>>(Access::share(detail::copy_to_buffer(std::span<const T>(from)), true));
   }
 
  private:
