@@ -149,6 +149,11 @@ bool Reservation::request(Task& task, Need need) {
   return true;
 }
 
+bool Reservation::may_take_unasked(Need need) const {
+  return domain_.budget.is_plentiful(need) ||
+         domain_.budget.may_pass_held_tasks(need.bytes * domain_.scheduler.workers());
+}
+
 bool Reservation::admit(Task& task) {
   const Budget& budget = domain_.budget;
   if (task.spec.kind == paced_kind_) {
@@ -190,7 +195,7 @@ bool Reservation::read_back(Task& task) {
   Budget& budget = domain_.budget;
   const std::size_t bytes = cold_bytes_of(domain_.store, task);
   if (bytes == 0) return false;
-  if (task.pins_on_wake ? falls_short(task) : bytes > 1 && !budget.is_plentiful({Use::consume, bytes}))
+  if (task.pins_on_wake ? falls_short(task) : bytes > 1 && !may_take_unasked({Use::consume, bytes}))
     return false;
   if (task.pins_on_wake && !domain_.alone()) CopyCache(context_).make_room(0);
   BlockStore store(context_);
@@ -263,7 +268,7 @@ void Reservation::spend(Task& task, std::size_t bytes, bool is_table) {
   if (bytes > budget.limit()) context_.run_out(bytes);
   foresee(task, bytes);
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
-  if (bytes > unspent_bytes_ && budget.is_plentiful({Use::ship, bytes})) return;
+  if (bytes > unspent_bytes_ && may_take_unasked({Use::ship, bytes})) return;
 
   if (bytes > unspent_bytes_ || budget.firm() + bytes > budget.limit()) {
     domain_.cells.return_free_pages();

@@ -89,6 +89,7 @@ class Reservation {
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
   bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
+  [[nodiscard]] bool may_take_unasked(Need need) const;
   bool admit(Task& task);
   bool request(Task& task, Need need);
   void give_back();

@@ -196,7 +196,10 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
   const bool are_enough_held = need.use == Use::spawn && !task.blocked.load(std::memory_order_relaxed) &&
                                held.size() >= most_held_spawners;
   // Newcomers queue behind held tasks, so that the order of spawning decides.
-  if ((held.size() == 0 && fits(need) && has_turn(task, need.use)) || are_enough_held) {
+  const bool passes = task.blocked.load(std::memory_order_relaxed) &&
+                      (need.use == Use::produce || need.use == Use::consume || fits(need)) &&
+                      may_pass_held_tasks(need.bytes);
+  if ((held.size() == 0 && fits(need) && has_turn(task, need.use)) || are_enough_held || passes) {
     reserved_.fetch_add(task.reserved_bytes, std::memory_order_relaxed);
     return true;
   }

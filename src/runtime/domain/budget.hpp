@@ -53,6 +53,11 @@ class Budget {
   [[nodiscard]] std::size_t reserved() const { return reserved_.load(std::memory_order_relaxed); }
   // Every worker could take this much at once, so none need reserve it.
   [[nodiscard]] bool is_plentiful(Need need) const;
+  // For a task that has a worker. While eviction keeps making room, the queue of held tasks may never empty,
+  // and to wait in it would only idle that worker.
+  [[nodiscard]] bool may_pass_held_tasks(std::size_t bytes) const {
+    return relies_on_eviction() && firm() + reserved() + bytes <= copy_ceiling();
+  }
   [[nodiscard]] bool fits(Need need) const;
   // Whether the best of the held tasks may have this much. It is a little ahead of the others.
   [[nodiscard]] bool has_yielded_room_for(std::size_t bytes) const {
