@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <new>
+#include <vector>
 
 #include "base/require.hpp"
 
@@ -21,6 +22,7 @@ constexpr std::size_t medium_stash_depth = 32;  // batches
 constexpr std::size_t most_dissolved = 512;     // batches of one class, in one go
 // Pages go back this much at a time, or a 32nd of the limit if that is less.
 constexpr std::size_t largest_return_bytes = 64 << 20;
+constexpr std::size_t largest_hole_bytes = 1 << 20;
 
 // Poison is kept by each process, so it would go stale in memory that another can allocate.
 // Only private memory accepts MADV_FREE, which leaves a zeroed page as it is.
@@ -144,7 +146,7 @@ Range Heap::take_small(std::size_t bytes, std::size_t count) {
 
 Range Heap::take_main(std::size_t bytes, std::size_t count) {
   for (bool stashes_empty = false;; stashes_empty = !dissolve_batches()) {
-    const std::scoped_lock hold(main_lock_);
+    std::unique_lock hold(main_lock_);
     const std::size_t grown = grown_.load(std::memory_order_relaxed);
     // The counters move separately, so this is an estimate.
     const auto stashes_hold_much = [&] {
@@ -152,9 +154,9 @@ Range Heap::take_main(std::size_t bytes, std::size_t count) {
     };
     // Cutting round stashed blocks leaves slivers, which a heap that can hardly grow cannot afford.
     if (grown > blocks_.size() / 16 * 15 && stashes_hold_much()) continue;
-    if (const Range range = main_store_.take(bytes, count); !range.empty()) return occupy(range);
+    if (const Range range = main_store_.take(bytes, count); !range.empty()) return occupy(range, hold);
     if (stashes_hold_much()) continue;
-    if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return occupy(range);
+    if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return occupy(range, hold);
   }
 }
 
@@ -172,34 +174,41 @@ Range Heap::grow(std::size_t bytes, std::size_t count) {
   return taken.empty() ? Range() : taken;
 }
 
-// Requires: main_lock_.
-Range Heap::occupy(Range taken) {
+Range Heap::occupy(Range taken, std::unique_lock<SpinLock>& hold) {
   // The store has written a tag behind it.
   if (!taken.empty() && returned_.bytes() != 0) returned_.reuse({taken.data(), taken.size() + granule});
-  if (resident_bytes() > futile_below_) return_pages_over_limit();
+  if (resident_bytes() > futile_below_) return_pages_over_limit(hold);
   return taken;
 }
 
 void Heap::return_free_pages() {
   if (resident_bytes() <= resident_limit_.load(std::memory_order_relaxed)) return;
   dissolve_batches();
-  const std::scoped_lock hold(main_lock_);
-  return_pages_over_limit();
+  std::unique_lock hold(main_lock_);
+  return_pages_over_limit(hold);
 }
 
-// Requires: main_lock_.
-void Heap::return_pages_over_limit() {
+// Each range costs a system call that interrupts every core. Small ones come by the thousand, so they leave
+// the store meanwhile, and main_lock_ is let go.
+void Heap::return_pages_over_limit(std::unique_lock<SpinLock>& hold) {
   const std::size_t limit = resident_limit_.load(std::memory_order_relaxed);
   if (resident_bytes() <= limit) return;
   const std::size_t step = std::min(limit / 32, largest_return_bytes);
   // The kernel would otherwise fill the holes again, to make huge pages of them.
   const Range grown = aligned_part(blocks_.first(grown_.load(std::memory_order_relaxed)), page_bytes);
   madvise(grown.data(), grown.size(), MADV_NOHUGEPAGE);
+  std::vector<std::pair<Range, Range>> holes;  // each with its pages
   main_store_.visit_largest_first(page_bytes, [&](Range unused) {
-    returned_.give_back(unused, resident_bytes() - (limit - step));
+    if (const Range pages = returned_.give_up(unused, resident_bytes() - (limit - step)); !pages.empty())
+      unused.size() > largest_hole_bytes ? return_pages(pages) : holes.push_back({unused, pages});
     return resident_bytes() > limit - step;
   });
   futile_below_ = resident_bytes() > limit ? resident_bytes() + step : 0;
+  for (auto& [hole, pages] : holes) hole = main_store_.take_ending_at(std::to_address(hole.end()) + granule);
+  hold.unlock();
+  for (const auto& [hole, pages] : holes) return_pages(pages);
+  hold.lock();
+  for (const auto& [hole, pages] : holes) main_store_.give(hole);
 }
 
 // Breaks up stashed batches, so that their memory can serve other sizes. Doing many at once lets them join

@@ -17,6 +17,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <utility>
 
@@ -107,8 +108,8 @@ class Heap {
   Range take_small(std::size_t bytes, std::size_t count);
   Range take_main(std::size_t bytes, std::size_t count);
   Range grow(std::size_t bytes, std::size_t count);
-  Range occupy(Range taken);
-  void return_pages_over_limit();
+  Range occupy(Range taken, std::unique_lock<SpinLock>& hold);
+  void return_pages_over_limit(std::unique_lock<SpinLock>& hold);
   bool dissolve_batches();
   void store(std::span<Range> ranges, bool small);
 

@@ -25,9 +25,9 @@ ReturnedPages::ReturnedPages(std::byte* base, std::byte* map)
     : origin_(base - reinterpret_cast<std::uintptr_t>(base) % page_bytes),
       map_(reinterpret_cast<std::uint64_t*>(map)) {}
 
-void ReturnedPages::give_back(Range unused, std::size_t wanted_bytes) {
+Range ReturnedPages::give_up(Range unused, std::size_t wanted_bytes) {
   const Range pages = aligned_part(unused, page_bytes);
-  if (pages.empty()) return;
+  if (pages.empty()) return {};
   const std::size_t first = page_of(pages.data());
   std::size_t reached = first + pages.size() / page_bytes;
   std::size_t given = 0;
@@ -38,9 +38,8 @@ void ReturnedPages::give_back(Range unused, std::size_t wanted_bytes) {
     map_[next / 64] |= bits;
     reached = next;
   }
-  if (given == 0) return;
-  return_pages(pages.subspan((reached - first) * page_bytes));
   bytes_.store(bytes() + given, std::memory_order_relaxed);
+  return given != 0 ? pages.subspan((reached - first) * page_bytes) : Range();
 }
 
 void ReturnedPages::reuse(Range range) {

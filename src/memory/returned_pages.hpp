@@ -23,8 +23,9 @@ class ReturnedPages {
   ReturnedPages(std::byte* base, std::byte* map);
 
   [[nodiscard]] std::size_t bytes() const { return bytes_.load(std::memory_order_relaxed); }
-  // Gives back whole pages of `unused`, from its end, until `wanted_bytes` more have gone.
-  void give_back(Range unused, std::size_t wanted_bytes);
+  // Counts whole pages of `unused`, from its end, until `wanted_bytes` more have gone. The caller must give
+  // what it returns to return_pages(), unless that is empty.
+  [[nodiscard]] Range give_up(Range unused, std::size_t wanted_bytes);
   // Every page that `range` touches is about to be written.
   void reuse(Range range);
 
