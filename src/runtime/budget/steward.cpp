@@ -140,8 +140,10 @@ bool Steward::evict(ThreadContext& context) {
   const Evictor::Outcome outcome =
       wanted.bytes != 0 ? evictor_.evict(context, wanted.bytes, wanted.least_age) : Evictor::Outcome::futile;
   if (outcome == Evictor::Outcome::evicted) {
-    // With peers, the rest of the budget is for copies.
-    if (budget_.firm() <= budget_.tight()) budget_.rely_on_eviction(domain_.alone());
+    // More room only helps a job that reads much back. With peers, the rest of the budget is for copies.
+    const bool relies =
+        domain_.alone() && allowance_bytes_ != 0 && store_.read_bytes.load(relaxed) > budget_.limit() / 2;
+    if (budget_.firm() <= budget_.tight()) budget_.rely_on_eviction(relies);
     return true;
   }
   if (wanted.bytes != 0 && wanted.least_age != old_age && budget_.relies_on_eviction())
