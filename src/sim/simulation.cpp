@@ -383,6 +383,7 @@ Probes simulate(const Settings& settings, const Program& program) {
   Job job{settings, program};
   run_attempts(job);
   check_ending(job, *job.keeper.ending());
+  job.probes[Probe::written_bytes] = job.keeper.storage()->written_bytes();
   job.probes[Probe::runs] = 1;
   return job.probes;
 }

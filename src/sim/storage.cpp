@@ -34,6 +34,7 @@ void Storage::append(const std::string& name, Bytes bytes) {
     damage(name);
   }
   file.insert(file.end(), bytes.begin(), bytes.end());
+  written_bytes_ += bytes.size();
   if (full) throw std::runtime_error("No space left on device");
 }
 
@@ -54,7 +55,7 @@ std::size_t Storage::read(const std::string& name, std::uint64_t offset, std::sp
 
 void Storage::link(const std::string& name, const std::string& new_name) {
   if (is_of_evicted_values(new_name) && !files_.contains(name)) throw std::runtime_error("No such file");
-  if (is_of_evicted_values(new_name) && is_damaged(name)) damage(new_name);
+  if ((is_of_evicted_values(name) || is_of_evicted_values(new_name)) && is_damaged(name)) damage(new_name);
   expect(files_.contains(name), "G4: a history's file was removed while it was needed");
   files_[new_name] = files_[name];
 }

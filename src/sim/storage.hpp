@@ -28,6 +28,7 @@ class Storage final : public runtime::Disk {
   // Until repair(), the file reads as missing, cut short or with a bit flipped.
   void damage(const std::string& name);
   [[nodiscard]] bool has_damage() const { return !damaged_.empty(); }
+  [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
   void repair() { damaged_.clear(); }
   [[nodiscard]] bool is_damaged(const std::string& name) const { return damaged_.contains(name); }
 
@@ -36,6 +37,7 @@ class Storage final : public runtime::Disk {
 
   const Settings& settings_;
   Dice dice_;
+  std::uint64_t written_bytes_ = 0;
   std::uint32_t rotten_files_ = 0;
   std::map<std::string, std::vector<std::byte>> files_;
   std::set<std::string> sealed_;

@@ -172,6 +172,64 @@ TEST(Eviction, WhatACheckpointHasIsNotWrittenAgain) {
   EXPECT_GE(probes[Probe::read_back_bytes], 3 * budget_bytes / 4);
 }
 
+// Three budgets are made before the first cut, and read some time after it.
+struct Idle {
+  static constexpr Word count = 3 * pieces_in_a_budget;
+
+  static future<Word> root(const Arguments& /*unused*/) {
+    std::vector<future<Block>> blocks;
+    for (Word word = 0; word < count; ++word) blocks.push_back(ready(filled(piece_bytes, word)));
+    future<Word> sum = spawn<linger>();
+    for (int pauses = 0; pauses < 8; ++pauses) sum = spawn<Saved::pause>(sum);
+    for (const future<Block>& block : blocks) sum = spawn<add_block>(sum, block);
+    return sum;
+  }
+};
+
+TEST(Eviction, WhatWasEvictedIsNotWrittenAgainByACheckpoint) {
+  const Program program = program_of<Idle::root>(Idle::count * (Idle::count - 1) / 2, Idle::count + 10);
+  Settings settings = cramped(often_restored(1));
+  settings.faults.abandon_one_in = 3;
+  EXPECT_GT(run_seeds(6, settings, program)[Probe::restores], 6U);
+  settings.faults = {};
+  const Probes probes = run_seeds(2, settings, program);
+  EXPECT_GE(probes[Probe::saved_bytes], budget_bytes * 2 * 3);
+  EXPECT_LE(probes[Probe::written_bytes], budget_bytes * 2 * 7 / 2);
+}
+
+// Machine 1 is lost with its waiting tasks. Another loads them, and must send them to its replacement.
+struct Pinned {
+  static constexpr Word count = 4 * pieces_in_a_budget;
+
+  static future<Word> hoard(future<Word> sum) {
+    for (Word word = 0; word < count; ++word)
+      sum = spawn<add_block>(pinned_to(1), sum, filled(piece_bytes, word));
+    return sum;
+  }
+
+  static future<Word> root(const Arguments& /*unused*/) {
+    future<Word> start = spawn<linger>();
+    for (int pauses = 0; pauses < 100; ++pauses) start = spawn<Saved::pause>(pinned_to(2), start);
+    return spawn<hoard>(pinned_to(1), start);
+  }
+};
+
+TEST(Eviction, RestoredTasksTakeTheirColdArgumentsAwayAFewAtATime) {
+  const Program program =
+      program_of<Pinned::root>(Pinned::count * (Pinned::count - 1) / 2, Pinned::count + 103);
+  Settings settings = cramped(often_restored(4));
+  settings.faults = {};
+  settings.loss = {.at = 2500ms, .replaced = true};
+  const Probes probes = run_seeds(2, settings, program);
+  EXPECT_EQ(probes[Probe::restores], 2U);
+  EXPECT_LE(probes[Probe::peak_heap_bytes], 2 * budget_bytes);
+
+  settings.loss = {};
+  settings.faults.ended_attempts = 6;
+  settings.uneven = true;
+  run_seeds(4, settings, program);
+}
+
 // Tasks that cannot start have the data as their arguments, and all share one table.
 struct Waiting {
   static constexpr Word count = 3 * pieces_in_a_budget;

@@ -337,6 +337,33 @@ future<Word> feed_another_machine_from_the_only_worker(const Arguments& /*unused
   return spawn<add_up>(words);
 }
 
+Word count_one(Word count) {
+  spend(20us);
+  return count + 1;
+}
+
+// If `Gated`, none of them can run before the loop has ended.
+template <Word Tasks, Word Receivers, bool Gated = false>
+future<Word> flood_other_machines(const Arguments& /*unused*/) {
+  promise<Word> gate;
+  Words counts(Receivers, Gated ? gate.get_future() : ready<Word>(0));
+  for (Word index = 0; index < Tasks; ++index) {
+    future<Word>& count = counts[index % Receivers];
+    count = spawn<count_one>(pinned_to(1 + index % Receivers), count);
+  }
+  gate.set_value(0);
+  return spawn<add_up>(counts);
+}
+
+TEST(Arrival, ALoopOfSmallSpawnsWaitsForRoomOnOtherMachines) {
+  expect_fits<flood_other_machines<150'000, 1>>(cluster_of(2, 1), 150'000);
+  expect_fits<flood_other_machines<300'000, 2>>(cluster_of(3), 300'000);
+}
+
+TEST(Arrival, ALoopOfSmallSpawnsMayNearlyFillAnotherMachine) {
+  expect_fits<flood_other_machines<60'000, 1, true>>(cluster_of(2, 1), 60'000);
+}
+
 TEST(Arrival, TheOnlyWorkersLoopWaitsForSlowReadersOnAnotherMachine) {
   expect_fits<feed_another_machine_from_the_only_worker<20, 4 * mebibyte>>(cluster_of(2, 1), 20);
   expect_fits<feed_another_machine_from_the_only_worker<1000, 64 * kibibyte>>(cluster_of(2, 1), 1000);

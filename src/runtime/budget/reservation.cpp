@@ -220,6 +220,15 @@ bool Reservation::read_back(Task& task) {
   return complete;
 }
 
+bool Reservation::read_back_to_send(Task& task) {
+  unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
+  const Need need{Use::ship, 1 + cold_bytes_of(domain_.store, std::array{task.arguments})};
+  if (unspent_bytes_ == 0 && !request(task, need)) return false;
+  const bool is_pinned = BlockStore(context_).pin(*task.arguments);
+  give_back();
+  return is_pinned;
+}
+
 void Reservation::give_back() {
   const std::size_t bytes = std::exchange(unspent_bytes_, 0) + std::exchange(spent_bytes_, 0);
   if (bytes != 0) domain_.budget.give_back(bytes);
@@ -284,6 +293,14 @@ void Reservation::spend(Task& task, std::size_t bytes, bool is_table) {
 void Reservation::await_credit(Task& task) {
   const Need need{Use::send, 1};
   if (!domain_.budget.fits(need)) block(task, need);
+}
+
+void Reservation::claim_spawns(Task& task, Peer to) {
+  const std::size_t bytes = std::exchange(small_shipments_, 0) * Budget::small_task_bytes;
+  domain_.budget.note_shipped(bytes);
+  domain_.uplink.unclaimed_spawns[to].fetch_add(bytes);
+  domain_.uplink.spawns_are_due.store(true);
+  await_credit(task);
 }
 
 // Promises that were there before are no reason to hold a task, so each look adds at most one batch of them.

@@ -39,6 +39,8 @@ class Reservation {
   // Reads back and pins what the task needs from the disk, if there is room or it has reserved some. Returns
   // true if it then has everything.
   [[gnu::noinline]] bool read_back(Task& task);
+  // Pins the arguments of a leaving task. Returns false if the budget has kept it, or they are damaged.
+  bool read_back_to_send(Task& task);
   // The task goes back to waiting, and takes its reservation along.
   void leave_with(Task& task) {
     task.reserved_bytes = static_cast<std::uint32_t>(std::exchange(unspent_bytes_, 0));
@@ -56,6 +58,12 @@ class Reservation {
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
+  // The same for a spawn with small arguments, of which it looks at few.
+  void note_small_shipment(Task& task, std::uint32_t children, Peer to) {
+    if (children >= spawns_at_once && ++small_shipments_ == shipments_at_once) [[unlikely]] {
+      claim_spawns(task, to);
+    }
+  }
   // A task that had to allocate without room, perhaps since it held a lock that others wanted, waits for its
   // next allocation here instead, where it is likely to have let go.
   void wait_outside_lock(Task& task) {
@@ -76,6 +84,8 @@ class Reservation {
 
  private:
   static constexpr std::uint32_t no_kind = UINT32_MAX;
+  // The last one's domain is charged for all. It is a prime, so that each of a cycle has its turn.
+  static constexpr std::uint32_t shipments_at_once = 1021;
   static constexpr Need batch_of_spawns{Need::Use::spawn, spawns_at_once* Budget::small_task_bytes};
 
   [[nodiscard]] std::size_t expected_bytes(const Task& task) const {
@@ -87,6 +97,7 @@ class Reservation {
   void foresee(const Task& task, std::size_t bytes);
   [[gnu::noinline]] void foresee_tiny_values(const Task& task);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
+  [[gnu::noinline]] void claim_spawns(Task& task, Peer to);
   bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
   [[nodiscard]] bool may_take_unasked(Need need) const;
@@ -111,6 +122,7 @@ class Reservation {
   bool out_of_patience_ = false;        // it has waited in vain, while ready tasks had no worker
   std::int64_t promises_ = 0;           // of the domain, when it last looked
   std::int64_t pile_ = 0;               // how far they have lately grown
+  std::uint32_t small_shipments_ = 0;
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };

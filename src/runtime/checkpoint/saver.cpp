@@ -71,6 +71,10 @@ void Saver::list_new_files() {
       new_files_.push_back(&file);
     }
   }
+  for (const auto& [number, file] : scan_.adopted) {
+    archive_.files[file.id] = file.data;
+    live_bytes_[file.id] = file.live_bytes;
+  }
 }
 
 void Saver::save_spill(ThreadContext& context, Spill& spill) {
@@ -126,6 +130,7 @@ bool Saver::scan() {
 std::uint64_t Saver::new_bytes() const {
   std::uint64_t bytes = 0;
   for (const NewFile* const file : new_files_) bytes += file->bytes;
+  for (const auto& [number, file] : scan_.adopted) bytes += file.data.bytes;
   return bytes;
 }
 
@@ -145,6 +150,7 @@ void Saver::note_young_files() {
     return now - entry.second.written > youth || !live_bytes_.contains(entry.first);
   });
   for (const NewFile* const file : new_files_) archive_.young[file->id].written = now;
+  for (const auto& [number, file] : scan_.adopted) archive_.young[file.id].written = now;
   for (auto& [file, young] : archive_.young) young.live_bytes = live_bytes_.at(file);
 }
 
@@ -160,23 +166,25 @@ void Saver::retire_sparse_files() {
     total += file.bytes;
     live += live_bytes_[id];
   }
-  const bool crowded = count > 256 + 4 * total / full_file_bytes;
+  const bool crowded = count > tolerated_small_files + 4 * total / full_file_bytes;
   if (total < 2 * live + 4 * full_file_bytes && !crowded) return;
   std::erase_if(archive_.files, [&](const auto& entry) {
     const std::uint64_t alive = live_bytes_[entry.first];
     return !entry.second.is_spill() &&
-           (alive < entry.second.bytes / 3 || (crowded && alive < full_file_bytes / 16));
+           (alive < entry.second.bytes / 3 || (crowded && alive < small_file_bytes));
   });
 }
 
 SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
   Disk& disk = *domain_.attempt.disk;
   ThreadContext context(domain_);
-  for (const Spill* const spill : new_spills_) {
-    const DataFile& file = archive_.files.at(spill->saved_file);
-    disk.link(Spills(context).file_name(spill->number), file.name);
+  const auto take = [&](const std::string& own_name, const DataFile& file) {
+    disk.link(own_name, file.name);
     host_.saved_file(scan_.epoch, file.name, file.bytes);
-  }
+  };
+  for (const Spill* const spill : new_spills_)
+    take(Spills(context).file_name(spill->number), archive_.files.at(spill->saved_file));
+  for (const auto& [number, file] : scan_.adopted) take(Stubs(context).file_name(number), file.data);
   std::atomic<std::size_t> next{0};
   const std::size_t pieces = std::min<std::size_t>(new_files_.size(), new_bytes() / bytes_each_writer);
   on_threads(threads_for(pieces), [&](std::size_t /*thread*/) {

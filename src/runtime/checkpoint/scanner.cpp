@@ -56,6 +56,37 @@ std::pair<std::uint32_t, std::string> Scan::next_file() {
                           static_cast<std::uint32_t>(domain.clock.now().time_since_epoch().count()))};
 }
 
+Scan::~Scan() {
+  ThreadContext context(domain);
+  for (const auto& [number, file] : adopted) Stubs(context).stop_using(*file.source);
+}
+
+std::optional<SavedAt> Scan::adopt(Block& block) {
+  if (block.stub.load(relaxed) == nullptr) return std::nullopt;
+  const std::lock_guard hold(domain.store.lock);
+  Block* const stub = block.stub.load(relaxed);
+  if (stub == nullptr) return std::nullopt;
+  const Stored& stored = Stored::of(*stub);
+  StoreFile& source = *stored.file;
+  auto found = adopted.find(source.number);
+  if (found == adopted.end()) {
+    const bool would_crowd = source.live_bytes < small_file_bytes &&
+                             archive.files.size() + adopted.size() >= tolerated_small_files / 2;
+    if (source.saved_id != 0 || source.is_inherited || source.live_bytes < source.bytes / 4 * 3 ||
+        would_crowd)
+      return std::nullopt;
+    auto [id, name] = next_file();
+    DataFile data{{std::move(name), source.seed, source.bytes, source.records},
+                  std::vector<std::uint8_t>((source.records + 7) / 8),
+                  {}};
+    found = adopted.emplace(source.number, AdoptedFile{&source, id, std::move(data)}).first;
+    ++source.users;
+  }
+  AdoptedFile& file = found->second;
+  if (file.data.mark(stored.place.index)) file.live_bytes += block.size;
+  return SavedAt{file.id, stored.place.index};
+}
+
 Scanner::~Scanner() {
   for (const NewFile& file : found_.new_files) {
     for (const NewFile::Record& record : file.unwritten) {
@@ -112,8 +143,11 @@ void Scanner::save_block(NewFile*& open, Block& block) {
   // Relaxed: the place is only compared, and the scanners are joined before anything is read from it.
   const std::atomic_ref place(block.saved);
   SavedAt seen = place.load(relaxed);
-  if (keep(seen, block.size) || !place.compare_exchange_strong(seen, next_place(open), relaxed)) return;
-  add(*open, {0, ThreadContext::retain(block)});
+  if (keep(seen, block.size)) return;
+  const std::optional<SavedAt> adopted = scan_.adopt(block);
+  if (!place.compare_exchange_strong(seen, adopted ? *adopted : next_place(open), relaxed)) return;
+  if (!adopted) return add(*open, {0, ThreadContext::retain(block)});
+  found_.memory_bytes += block.size + typical_overhead_bytes;
 }
 
 // The cells have one parcel. A record that they all are in will do, even if others in it have died.

@@ -14,6 +14,9 @@ namespace troth::runtime {
 
 // A file is closed once it has this much, at most.
 inline constexpr std::uint64_t full_file_bytes = std::uint64_t{32} << 20;
+// An archive with too many files writes the smaller ones anew.
+inline constexpr std::size_t tolerated_small_files = 256;
+inline constexpr std::uint64_t small_file_bytes = full_file_bytes / 16;
 
 // A data file whose records are not all written yet. A value's or task's record is copied at the scan. A
 // block is only held, and is written from where it lies.
@@ -35,19 +38,35 @@ struct NewFile {
   std::vector<BlockPlace> places{};  // of the written blocks that may be evicted
 };
 
+// A file of evicted blocks, which becomes a data file by getting a second name.
+struct AdoptedFile {
+  StoreFile* source;  // of which the scan is a user
+  std::uint32_t id;
+  DataFile data;
+  std::uint64_t live_bytes = 0;
+};
+
 // What the scanners of one checkpoint share. No file enters or leaves the archive while they run.
 class Scan {
  public:
   Scan(Domain& of_domain, Archive& of_archive, Epoch of_epoch)
       : domain(of_domain), archive(of_archive), epoch(of_epoch), last_old_file(of_archive.last_file) {}
+  ~Scan();
+  Scan(const Scan&) = delete;
+  Scan& operator=(const Scan&) = delete;
 
   // Returns the id and name of a new file.
   std::pair<std::uint32_t, std::string> next_file();
+  // Takes the record that evicting the block wrote, if its file is worth keeping. Requires: the block is
+  // held.
+  std::optional<SavedAt> adopt(Block& block);
 
   Domain& domain;
   Archive& archive;
   const Epoch epoch;
   const std::uint32_t last_old_file;
+  std::map<std::uint32_t, AdoptedFile>
+      adopted;  // by StoreFile::number; Store::lock guards it during the scan
 
  private:
   SpinLock lock_;

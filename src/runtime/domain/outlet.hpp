@@ -27,6 +27,8 @@ struct Uplink {
   std::span<std::atomic<std::uint64_t>> unclaimed;
   std::span<std::atomic<std::uint64_t>> ungranted;  // by peer, claimed or not
   alignas(64) std::atomic<std::uint64_t> all_unclaimed{0};
+  std::span<std::atomic<std::uint64_t>> unclaimed_spawns;  // by peer: the bytes of loops' small tasks
+  std::atomic<bool> spawns_are_due{false};
   std::atomic<bool> claim_is_due{false};  // for some peer
   SpinLock shared_port_lock;
   std::atomic<std::uint64_t> outlets{0};  // how many have drawn a random number

@@ -79,6 +79,7 @@ struct StoreFile : boost::intrusive::list_base_hook<PlainLink>, boost::intrusive
   std::uint64_t seed = 0;
   std::uint64_t bytes = 0;
   std::uint64_t live_bytes = 0;
+  std::uint32_t records = 0;
   std::uint32_t number = 0;  // of its own name, which is new each time that it gets users
   std::uint32_t users = 0;   // stubs, and threads that read or fill it
   boost::intrusive::list<Stored> stubs;

@@ -17,6 +17,8 @@ inline constexpr std::uint32_t any_worker = UINT32_MAX;
 
 // What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
 struct TaskSpec {
+  // It is only passing through this domain; see warm_or_keep_here().
+  static constexpr std::uint16_t leaving = 0x8000;
   static constexpr std::uint16_t pinned = 1;
   static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
   static constexpr std::uint16_t errand = 4;  // it is none of the program's; see Errand

@@ -122,6 +122,9 @@ void Dataflow::admit(Task& task, Epoch epoch) {
   if (is_evictable(*task.arguments)) let_rest(*this, *task.result, *task.arguments, false);
   // Release publishes the task to a checkpoint's scan.
   task.result->task_epoch.store(epoch, std::memory_order_release);
+  if ((task.spec.flags & TaskSpec::leaving) != 0) [[unlikely]] {
+    return enqueue(task);
+  }
   if (is_withheld(domain(), task.spec)) [[unlikely]] {
     domain().withheld_tasks.fetch_add(1);
     return;

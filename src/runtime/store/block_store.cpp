@@ -56,11 +56,12 @@ std::size_t cold_bytes_of(Store& store, Task& task) {
 void warm_or_keep_here(ThreadContext& context, Task& task) {
   const Domain& domain = context.domain();
   Parcel& arguments = *task.arguments;
+  task.spec.flags &= ~TaskSpec::leaving;
   if (task.start_domain == domain.index || !is_cold(arguments)) return;
   // They will be in memory until the other domain has room for them.
-  const bool may_leave =
-      (task.spec.flags & TaskSpec::pinned) != 0 || domain.budget.used() <= domain.budget.limit() / 2;
-  if (may_leave && BlockStore(context).pin(arguments)) return context.release(arguments);
+  if (domain.budget.used() <= domain.budget.limit() / 2 && BlockStore(context).pin(arguments))
+    return context.release(arguments);
+  if ((task.spec.flags & TaskSpec::pinned) != 0) task.spec.flags |= TaskSpec::leaving;
   task.start_domain = static_cast<std::uint16_t>(domain.index);
   task.node = any_node;
 }
@@ -182,6 +183,7 @@ void BlockStore::note_saved(std::uint32_t id, const RecordFile& file, std::span<
   StoreFile& known = *context_.create<StoreFile>();
   known.seed = file.seed;
   known.bytes = file.bytes;
+  known.records = file.records;
   known.saved_id = id;
   known.is_inherited = is_inherited;
   file.name.copy(known.saved_name.data(), known.saved_name.size() - 1);
@@ -263,6 +265,7 @@ bool BlockStore::write_file(std::span<Block* const> blocks, std::uint64_t freed_
   StoreFile& file = *context_.create<StoreFile>();
   file.seed = out.file().seed;
   file.bytes = out.file().bytes;
+  file.records = out.file().records;
   file.number = number;
   file.users = 1;
   hold.lock();

@@ -45,8 +45,8 @@ inline void save_if_overtaken(ThreadContext& context, Task& task, Epoch epoch) {
   }
 }
 
-// For the housekeeper: a task that has not begun is no longer this domain's, from `epoch` on. Its arguments
-// stay as they are, warm or cold.
+// A task that has not begun is no longer this domain's, from `epoch` on. Its arguments stay as they are, warm
+// or cold.
 inline void let_go_of(Dataflow& flow, Task& task, Epoch epoch) {
   if (is_evictable(*task.arguments)) stop_resting(flow.domain(), *task.result);
   save_if_overtaken(flow, task, epoch);

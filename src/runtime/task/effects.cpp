@@ -183,6 +183,8 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
       std::atomic<bool>& ships = domain().kinds[task_->spec.kind].ships_arguments;
       if (!ships.load(std::memory_order_relaxed)) ships.store(true, std::memory_order_relaxed);
       reservation_.await_credit(*task_);
+    } else {
+      reservation_.note_small_shipment(*task_, children_, child.start_domain);
     }
   }
   reservation_.note_spawn(*task_, children_);

@@ -38,6 +38,18 @@ void Worker::run_errand(Task& task) {
   task_ = nullptr;
 }
 
+void Worker::send_on(Task& task) {
+  Parcel& arguments = *task.arguments;
+  if (!reservation_.read_back_to_send(task)) return;
+  follow_epoch();
+  let_go_of(*this, task, epoch_);
+  release(arguments);  // the pin
+  task.spec.flags &= ~TaskSpec::leaving;
+  task.saved = {};
+  route(task);
+  submit(task, epoch_);
+}
+
 Worker::Worker(Domain& domain, std::uint32_t thread)
     : Dataflow(domain, thread),
       node_(domain.scheduler.node_of(thread)),
@@ -207,8 +219,8 @@ void Worker::prefetch_further(Task& task) {
 }
 
 [[gnu::flatten]] void Worker::run(Task& task) {
-  if ((task.spec.flags & TaskSpec::errand) != 0) [[unlikely]] {
-    return run_errand(task);
+  if ((task.spec.flags & (TaskSpec::errand | TaskSpec::leaving)) != 0) [[unlikely]] {
+    return (task.spec.flags & TaskSpec::errand) != 0 ? run_errand(task) : send_on(task);
   }
   prefetch_needs(task);
   const std::uint32_t kind = task.spec.kind;
