@@ -80,6 +80,31 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
   EXPECT_EQ(run_seeds(1, four, program_of<feeder>(256, 2 + 3 * 256))[Probe::out_of_memory], 0U);
 }
 
+// Once the quick group is back, the trunk keeps two budgets while the slow one is still out.
+future<Count> hoard_after(Count /*quick*/) {
+  std::vector<future<Block>> blocks;
+  while (blocks.size() < 64) blocks.push_back(ready(filled(1 << 20, 1)));
+  std::vector<future<Count>> words;
+  for (const future<Block>& block : blocks) words.push_back(spawn<word_of>(block));
+  return spawn<add_up>(words);
+}
+
+future<Count> hoard_beside_a_group(const Arguments& /*unused*/) {
+  const auto quick = spawn<toil>({.team = part(0, 2), .group = true}, Count{10});
+  const auto slow = spawn<toil>({.team = part(1, 2), .group = true}, Count{5000});
+  return spawn<add_up>(std::vector{spawn<hoard_after>(quick), slow});
+}
+
+TEST(Groups, ATrunkGivesThemUpForMemoryOnlyIfItCannotEvict) {
+  Settings settings = four;
+  for (const bool is_full : {false, true}) {
+    settings.faults.refuses_spills = is_full;
+    Program program = program_of<hoard_beside_a_group>(65, 70);
+    if (is_full) program.error = "out of memory";
+    EXPECT_EQ(run_seeds(1, settings, program)[Probe::ungrouped], is_full ? 1U : 0U);
+  }
+}
+
 constexpr std::size_t cold_bytes = 8192;
 
 Count words_of(const Block& first, const Block& second, const Block& shared) {

@@ -26,6 +26,7 @@ class Groups {
   // be keeping.
   void on_quiet();
   void make_way();
+  [[nodiscard]] bool any_out() const { return !out_.empty(); }
 
   void returned(GroupResult result) { results_.push_back(std::move(result)); }
   // Returns whether tasks have been withheld, or have ended, since the last call.

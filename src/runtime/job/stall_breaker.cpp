@@ -143,6 +143,12 @@ StallBreaker::StallBreaker(Worker& context, Waves& waves, Pulls& pulls, std::fun
   waves_.on(Inquiry::force, {.begin = [this](const Words& question) {
               force(question.at(0) == domain_.index, question.at(1) != 0, question.at(2));
             }});
+  waves_.on(Inquiry::evict,
+            {.answer = [this] { return Answer{{awaits_room(domain_.budget.limit() / 2) ? 1U : 0U}}; }});
+}
+
+void StallBreaker::evict(const std::function<void(bool)>& done) {
+  waves_.ask(Inquiry::evict, {}, [done](const Answer& answer) { done(answer.sums[0] != 0); });
 }
 
 void StallBreaker::start(const std::function<void()>& done) {

@@ -25,6 +25,8 @@ class StallBreaker {
 
   // For domain 0. Requires: the job is quiet.
   void start(const std::function<void()>& done);
+  // The same, but it only has full domains evict, and says whether any still can.
+  void evict(const std::function<void(bool)>& done);
   void tend(Instant now);
   void end() { standstill_.end(); }
   [[nodiscard]] Instant next_deadline() const { return standstill_.next_deadline(); }

@@ -240,6 +240,12 @@ void Supervisor::on_quiet(const Answer& answer) {
     // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
     return waves_.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
   }
+  if (groups_.any_out() && answer.sums[held] != 0) {
+    return stall_breaker_.evict([this, look_again](bool room_is_coming) {
+      if (!room_is_coming) groups_.make_way();
+      look_again();
+    });
+  }
   if (groups_.any()) {
     answer.sums[held] != 0 ? groups_.make_way() : groups_.on_quiet();
     next_wave_ = domain_.clock.now() + (groups_.any() && !groups_.awaits_quiet() ? groups_gap : eager_gap);

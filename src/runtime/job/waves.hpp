@@ -25,6 +25,7 @@ enum class Inquiry : std::uint8_t {
   demand,
   offer,
   force,
+  evict,
   // A checkpoint: checkpoint/checkpointer.hpp.
   arm,
   drain,
