@@ -109,7 +109,7 @@ std::optional<Demand> Job::demand_of_crew() const {
 
 // To a client, an attempt goes on although its trunk has moved, and it has all the machines of its crew.
 void Job::enter_in_history(const Order& order) {
-  if (last_failure_ != stopped_to_narrow) {
+  if (!last_failure_.starts_with(stopped_to_narrow)) {
     const auto machines = std::max(order.working, static_cast<std::uint32_t>(crew_.machines().size()));
     return history().begin(order.attempt - record_.narrowings, machines, unix_seconds());
   }
@@ -128,7 +128,7 @@ void Job::ungroup(const std::string& why) {
 Json Job::group_figures(const GroupTally& latest) const {
   // A dispatcher counts through all the trunk's attempts, but a new one begins afresh.
   GroupTally all = latest;
-  for (const auto count : GroupTally::events) all.*count = std::max(all.*count, record_.groups.*count);
+  all.keep_events_of(record_.groups);
   Json figures{{"done", all.done},
                {"left", all.out},
                {"running", all.running},
