@@ -19,13 +19,6 @@ class MemoryTest(ClusterTest):
         report = self.wait(self.troth("submit", "--", PROGRAM.with_name("promised_pieces")).strip())
         self.assertEqual(report["evicted_bytes"], 0, "they went to the disk")
 
-    def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
-        self.up(2, "--memory", "64M")
-        job = self.troth("submit", "--", PROGRAM, "remote_spawns").strip()
-        self.attempt("wait", "--dir", self.dir, job, "--timeout", 60)
-        report = self.job(job)
-        self.assertEqual(report["state"], "done", report.get("error"))
-
     def test_a_coroutine_that_copies_padding_into_a_buffer_of_char_resumes(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         self.troth("up", "--nodes", 1, "--workers", 1)

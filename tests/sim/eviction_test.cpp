@@ -201,22 +201,25 @@ TEST(Eviction, WhatWasEvictedIsNotWrittenAgainByACheckpoint) {
 struct Pinned {
   static constexpr Word count = 4 * pieces_in_a_budget;
 
-  static future<Word> hoard(future<Word> sum) {
+  static void open(Word /*after*/, promise<Word> gate) { gate.set_value(0); }
+
+  static future<Word> hoard() {
+    promise<Word> gate;
+    future<Word> sum = gate.get_future();
     for (Word word = 0; word < count; ++word)
       sum = spawn<add_block>(pinned_to(1), sum, filled(piece_bytes, word));
+    future<Word> later = spawn<linger>();
+    for (int pauses = 0; pauses < 100; ++pauses) later = spawn<Saved::pause>(later);
+    spawn<open>(later, std::move(gate));
     return sum;
   }
 
-  static future<Word> root(const Arguments& /*unused*/) {
-    future<Word> start = spawn<linger>();
-    for (int pauses = 0; pauses < 100; ++pauses) start = spawn<Saved::pause>(pinned_to(2), start);
-    return spawn<hoard>(pinned_to(1), start);
-  }
+  static future<Word> root(const Arguments& /*unused*/) { return spawn<hoard>(pinned_to(1)); }
 };
 
 TEST(Eviction, RestoredTasksTakeTheirColdArgumentsAwayAFewAtATime) {
   const Program program =
-      program_of<Pinned::root>(Pinned::count * (Pinned::count - 1) / 2, Pinned::count + 103);
+      program_of<Pinned::root>(Pinned::count * (Pinned::count - 1) / 2, Pinned::count + 104);
   Settings settings = cramped(often_restored(4));
   settings.faults = {};
   settings.loss = {.at = 2500ms, .replaced = true};
@@ -228,6 +231,35 @@ TEST(Eviction, RestoredTasksTakeTheirColdArgumentsAwayAFewAtATime) {
   settings.faults.ended_attempts = 6;
   settings.uneven = true;
   run_seeds(4, settings, program);
+}
+
+// Two cold values share a buffer, so the second one's pull cannot end before the first's.
+struct Twins {
+  using Pair = std::array<Block, 2>;
+
+  static Word read(const Pair& first, const Pair& second) {
+    return word_of(first[0]) + word_of(first[1]) + word_of(second[1]);
+  }
+
+  static task<Word> crowd_out(future<Pair> first, future<Pair> second) {
+    static_cast<void>(Block(budget_bytes / 8 * 7 / sizeof(Word)));
+    const Block pinned = filled(budget_bytes / 16 * 9, 1);
+    co_return word_of(pinned) + co_await spawn<read>(pinned_to(1), first, second);
+  }
+
+  static future<Word> root(const Arguments& /*unused*/) {
+    const Block shared = filled(budget_bytes / 16 * 3, 1);
+    return spawn<crowd_out>(pinned_to(0), ready(Pair{shared, filled(budget_bytes / 16 * 3, 1)}),
+                            ready(Pair{shared, filled(piece_bytes, 1)}));
+  }
+};
+
+TEST(PromiseEviction, ARecallDoesNotWaitForEverForAReadThatWaitsForIt) {
+  Program program = program_of<Twins::root>(4, 3);
+  program.watch = [recalls = 0](const Sighting& seen) mutable {
+    return seen.topic == Topic::recall && ++recalls == 1 ? 50ms : 0ms;
+  };
+  EXPECT_GE(run_seeds(2, cramped({.domains = 2}), program)[Probe::recalls], 4U);
 }
 
 // Tasks that cannot start have the data as their arguments, and all share one table.

@@ -22,6 +22,8 @@ constexpr Duration longest_rest = std::chrono::milliseconds(200);
 
 // A recall that does not fit waits this long for running tasks to end, since they may be polling for it.
 constexpr std::chrono::seconds longest_recall_wait{30};
+// A peer's read may itself be waiting for the recall, if the two values share a buffer.
+constexpr std::chrono::seconds longest_wait_for_readers{1};
 
 std::size_t less_or_zero(std::size_t from, std::size_t amount) { return from - std::min(from, amount); }
 
@@ -166,9 +168,11 @@ bool Steward::serve_recall(ThreadContext& context) {
   // What it reads back cannot be evicted until the peer has it.
   if (bytes > 1 && budget_.firm() + bytes > limit - limit / 16) {
     const Evictor::Outcome outcome = evictor_.evict(context, limit);
-    if (outcome != Evictor::Outcome::futile) return outcome == Evictor::Outcome::evicted;
+    if (outcome == Evictor::Outcome::evicted) return true;
     const Instant now = domain_.clock.now();
     recalls_stuck_since_ = std::min(recalls_stuck_since_, now);
+    if (outcome == Evictor::Outcome::must_wait && now - recalls_stuck_since_ < longest_wait_for_readers)
+      return false;
     if (budget_.firm() + bytes > limit && !domain_.scheduler.is_at_rest(budget_.blocked_tasks()) &&
         now - recalls_stuck_since_ < longest_recall_wait)
       return false;

@@ -159,6 +159,9 @@ class GarbageTest(ClusterTest):
     def test_a_loop_that_also_spawns_under_its_consumers_lock_lets_them_have_it(self) -> None:
         self.assert_fits("memory_cases", "lock", workers=2)
 
+    def test_a_loop_of_small_spawns_waits_for_room_on_another_machine(self) -> None:
+        self.assert_fits("memory_cases", "remote_spawns", machines=2)
+
     def test_a_reduction_that_fits_depth_first_fits_on_many_workers(self) -> None:
         self.assert_fits("memory_cases", "reduction", workers=8)
 
