@@ -11,7 +11,7 @@
 //   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
 //                `pauses` says that it knows `pause`.
 //   progress     {tasks, waiting, ready, memory_bytes, cold_bytes, network_bytes, work_seconds, fraction,
-//                 note, nodes, hot}  `fraction` is the most given to troth::progress here, or -1. It is sent
+//                 parts, note, nodes, hot}  `fraction`, or -1, and `parts`: see troth::progress. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
 //                something for `status` to show, such as why checkpoints are held up.
 //                nodes: [{node, workers, tasks, ready, busy}], where `busy` is the share, from 0 to 1, of its
@@ -83,6 +83,7 @@
 
 #include "launch/copies.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/part_progress.hpp"
 
 namespace troth::launch {
 
@@ -130,6 +131,7 @@ struct Launch {
   int control_fd = -1;
   int listener_fd = -1;            // bound to this domain's address and listening
   std::uint64_t memory_bytes = 0;  // this domain's budget
+  std::uint64_t share_bytes = 0;   // of its machine's memory, for the heap and any files in memory
   bool crowded = false;            // the host has more workers than cores, so idle ones must not spin
   std::map<std::string, std::string> inputs;              // name at submission to local path
   std::map<std::string, InputChecksums> input_checksums;  // by local path
@@ -144,9 +146,9 @@ struct Launch {
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
-                                                listener_fd, memory_bytes, crowded, inputs, input_checksums,
-                                                result_dir, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                is_trunk, bundles)
+                                                listener_fd, memory_bytes, share_bytes, crowded, inputs,
+                                                input_checksums, result_dir, log_dir, trace_bytes,
+                                                checkpoint_dir, restore, is_trunk, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

@@ -36,6 +36,7 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
   tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
   tally.groups.keep_events_of(earlier.groups);
   tally.fraction = std::max(tally.fraction, earlier.fraction);
+  tally.parts.include(earlier.parts);
   return tally;
 }
 
@@ -100,7 +101,7 @@ void Job::note_spent(const Tally& tally) {
   record_.groups.keep_events_of(tally.groups);
   record_.earlier_cpu_seconds += tally.cpu_seconds;
   record_.earlier_network_bytes += tally.network_bytes;
-  if (tally.fraction >= 0)
+  if (tally.fraction >= 0 || tally.parts.count != 0)
     record_.checkpoint_effort.fraction = std::max(record_.checkpoint_effort.fraction, 0.0);
 }
 

@@ -94,7 +94,8 @@ DiskBlocks::Entry& DiskBlocks::entry_of(const BlockName& name) const {
 }
 
 Block& DiskBlocks::find_or_stub(ThreadContext& context, const BlockName& name) {
-  return find(context, name, true);
+  // A stub would keep its file, and so take memory twice.
+  return find(context, name, !context.domain().attempt.disk->is_in_memory());
 }
 
 Block& DiskBlocks::find(ThreadContext& context, const BlockName& name) {

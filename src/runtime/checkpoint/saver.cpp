@@ -21,6 +21,16 @@ constexpr std::uint32_t seated_cores_share = 8;
 // Bytes that die within this time of being saved would often be missed by a longer interval.
 constexpr std::chrono::seconds youth{8};
 
+// See Disk::follow_heap().
+bool has_given_way(Disk& disk, const DataFile& file) {
+  try {
+    std::byte last{};
+    return disk.read(file.name, file.bytes - 1, {&last, 1}) == 0;
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 std::size_t Saver::threads_for(std::size_t pieces) const {
@@ -94,6 +104,8 @@ void Saver::forget_dropped_files(ThreadContext& context) const {
 }
 
 bool Saver::scan() {
+  if (Disk& disk = *domain_.attempt.disk; disk.is_in_memory())
+    std::erase_if(archive_.files, [&](const auto& entry) { return has_given_way(disk, entry.second); });
   for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
   ThreadContext context(domain_);
   forget_dropped_files(context);
@@ -179,6 +191,8 @@ void Saver::retire_sparse_files() {
 SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
   Disk& disk = *domain_.attempt.disk;
   ThreadContext context(domain_);
+  // Another machine's copy is on its way too.
+  disk.require_memory_for(new_bytes() * (domain_.alone() ? 1 : 2));
   const auto take = [&](const std::string& own_name, const DataFile& file) {
     disk.link(own_name, file.name);
     host_.saved_file(scan_.epoch, file.name, file.bytes);

@@ -24,7 +24,7 @@ enum class Duty : std::uint8_t { none, gate, table, ask, entry };
 // What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
 struct TaskSpec {
   // It is only passing through this domain; see warm_or_keep_here().
-  static constexpr std::uint16_t leaving = 0x8000;
+  static constexpr std::uint16_t leaving = 0x800;
   static constexpr std::uint16_t pinned = 1;
   static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
   static constexpr std::uint16_t errand = 4;  // it is none of the program's; see Errand
@@ -32,6 +32,9 @@ struct TaskSpec {
   // Its arguments end with what an earlier run did; see task/saved_segment.hpp.
   static constexpr std::uint16_t begun = 128;
   static constexpr std::uint16_t group = 256;  // see job/groups.hpp
+  // With `group`, these are hints::may_group.
+  static constexpr std::uint16_t leads = 512;
+  static constexpr std::uint16_t follows = 1024;
   static constexpr std::uint16_t first_duty = 16;
   static constexpr std::uint16_t duties = 7 * first_duty;
   static constexpr std::uint16_t unranked = 0x1000;  // its job gives priorities, so a 0 is one of those

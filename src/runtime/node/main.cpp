@@ -22,6 +22,7 @@
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/process_host.hpp"
+#include "runtime/store/memory_disk.hpp"
 #include "runtime/store/scratch_disk.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
@@ -77,6 +78,7 @@ launch::Launch read_launch() {
 
 // Not /tmp, which is often in memory.
 std::shared_ptr<Disk> disk_of(const launch::Launch& launch) {
+  if (lies_in_memory(launch.checkpoint_dir)) return std::make_shared<MemoryDisk>(launch);
   if (!launch.checkpoint_dir.empty())
     return std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
   const char* const chosen = std::getenv("TMPDIR");

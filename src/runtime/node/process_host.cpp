@@ -187,7 +187,8 @@ void ProcessHost::tell_progress() {
         {"cold_bytes", domain_.store.cold_bytes.load()},
         {"network_bytes", domain_.network_bytes.get()},
         {"work_seconds", static_cast<double>(domain_.total(&WorkerState::work_nanoseconds)) * 1e-9},
-        {"fraction", domain_.progress.load()},
+        {"fraction", domain_.progress.whole()},
+        {"parts", domain_.progress.parts()},
         {"note", note},
         {"histories_would_fit", would_fit},
         {"histories_would_not_fit", lacks_histories && !would_fit},
@@ -261,6 +262,7 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
   for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   tell({{"type", "done"},
+        {"parts", domain_.progress.parts()},
         {"text_file", "text"},
         {"text_blob", files_.blob_of(files.size())},
         {"files", files},

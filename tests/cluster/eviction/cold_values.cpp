@@ -1,6 +1,7 @@
 // Makes values of many sizes, waits for a file, and then checks every word of each on two machines.
-// Usage: cold_values MEBIBYTES FILE [groups]. The result is the number of MiB that were right, twice over.
-// With `groups`, each of two groups does all that.
+// Usage: cold_values MEBIBYTES FILE [groups|twice]. The result is the number of MiB that were right, twice
+// over. With `groups`, each of two groups does all that. With `twice`, as much again is made after FILE, and
+// all is checked after FILE.2.
 #include <filesystem>
 #include <thread>
 #include <troth/troth.hpp>
@@ -52,17 +53,34 @@ future<Word> await_file(Word after, const std::string& file, const std::vector<f
   return spawn<await_file>(after, file, values);
 }
 
-future<Word> hoard(const std::vector<std::string>& arguments) {
+std::vector<future<Value>> make_all(const std::string& mebibytes) {
   std::vector<future<Value>> values;
-  for (Word index = 0; index < std::stoul(arguments.at(0)) / 2 * 9; ++index)
+  for (Word index = 0; index < std::stoul(mebibytes) / 2 * 9; ++index)
     values.push_back(spawn<make>({.place = troth::on_machine(index)}, index));
+  return values;
+}
+
+future<Word> hoard(const std::vector<std::string>& arguments) {
+  const std::vector<future<Value>> values = make_all(arguments.at(0));
   return spawn<await_file>(check_all(values, 1), arguments.at(1), values);
 }
 
 Word add(Word left, Word right) { return left + right; }
 
+future<Word> hoard_beside(Word /*after*/, const std::vector<future<Value>>& values,
+                          std::vector<std::string> arguments) {
+  arguments.at(1) += ".2";
+  const future<Word> more = hoard(arguments);
+  return spawn<add>(more, spawn<await_file>(more, arguments[1], values));
+}
+
 future<Word> root(const std::vector<std::string>& arguments) {
   if (arguments.size() < 3) return hoard(arguments);
+  if (arguments[2] == "twice") {
+    const std::vector<future<Value>> values = make_all(arguments[0]);
+    return spawn<hoard_beside>(spawn<await_file>(check_all(values, 1), arguments[1], values), values,
+                               arguments);
+  }
   const future<Word> first = spawn<hoard>({.team = troth::part(0, 2), .group = true}, arguments);
   return spawn<add>(first, spawn<hoard>({.team = troth::part(1, 2), .group = true}, arguments));
 }
