@@ -57,11 +57,12 @@ void Steward::follow_budget() {
   // Each stall raises the ceiling. A job that has no allowance may have a few, and yet fit.
   const bool stalls =
       budget_.ceiling() > std::max(budget_.tight(), allowance_bytes_ != 0 ? 0 : limit / 8 * 7);
+  const bool loop_fills = budget_.ceiling_is_raised() && budget_.blocked_tasks() != 0 && firm > limit / 8 * 7;
   const bool overflows = firm + (wanted_bytes_ != 0 ? budget_.reserved() + wanted_bytes_ : 0) > limit;
 
   const std::uint64_t cold = store_.cold_bytes.load(relaxed);
   const std::uint64_t most = cold + cold / 4 + limit;
-  if (stands_still || stalls || overflows) {
+  if (stands_still || stalls || loop_fills || overflows) {
     allowance_bytes_ = most;
   } else {
     const bool is_over = cold == 0 && firm < limit / 2 && budget_.held_tasks() == 0;

@@ -20,6 +20,8 @@ constexpr std::size_t most_held_spawners = 256;
 constexpr std::int64_t pile_step = 64;
 // Free memory that may stay resident beside a full budget, however small that is.
 constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
+// Free pages leave this much of the budget to the program's own, or a sixteenth if that is less.
+constexpr std::size_t most_program_bytes = std::size_t{4} << 20;
 constexpr std::size_t least_room_each_worker = std::size_t{1} << 20;
 constexpr std::size_t backlog_step = 64 << 10;
 // More would keep no link busier.
@@ -53,7 +55,8 @@ std::size_t Budget::used() const {
 
 std::size_t Budget::resident_limit() const {
   const std::size_t live = domain_.heap.used_bytes() + domain_.cells.resident_bytes();
-  return std::max(limit_, std::min(live, limit_) + std::max(limit_ / 32, least_slack_bytes));
+  return std::max(limit_ - std::min(limit_ / 16, most_program_bytes),
+                  std::min(live, limit_) + std::max(limit_ / 32, least_slack_bytes));
 }
 
 bool Budget::has_excess_pages() const {
