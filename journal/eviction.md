@@ -35,7 +35,7 @@ The files stayed in the page cache, so this measures copies and system calls, an
 | 640 MiB, evicting down to 5/8 of it | Fails | 12.8, 12.7, 11.7 | 625 | 2,260 | 11,250 |
 
 That is 1.5 times the roomy time, and the aim of 1.25 is **missed**. Small data took 110 MiB, so only about 270 were left for blocks. A lone domain that evicts
-now fills 27/32 of its budget. That change has not been timed.
+now fills 27/32 of its budget; [eviction-speed.md](eviction-speed.md) goes on from there.
 
 With 65,536 unknowns on four machines of eight workers and ample memory, 5.50, 5.51 and 5.54 s became 5.62, 5.68 and 5.59. The notices are the likely cause.
 `empty` on 16 workers went from 176, 178 and 167 ns to 201, 971 and 190. The steward then read the heap's counters at every pump, and now does so every 2 ms.
@@ -46,5 +46,10 @@ Whether that was the cause is not known. On four workers the two builds did not 
 - A coroutine kept its pin for the whole segment. A value that it then dropped and updated in place was copied, and a job that fitted failed. The pin now goes once the value is decoded.
 - The stall breaker ranked a task that did not fit last, and so let another go that pinned what could have been evicted. It now asks for room before it ranks.
 - Credit for one in 64 of a loop's small remote spawns kept them from flooding a machine. But a machine with 25/32 of its budget pinned grants none, so a loop for it stalled
-  while a task polled. It was taken out: such credit must follow the receiver's unfinished tasks, and not its memory.
+  while a task polled. Batches of 1,021 spawns now have claims of their own, which only a machine that is full of unfinished tasks refuses.
 - A gather beside a slow task still fails if the two together pin more than the budget. Only undoing a started task would help.
+- Evicting old values opened an allowance, and raised the producers' level. A stream's first values are made out of order and so grow old, and a stream of 640 MiB that fitted in 64
+  then sent about 400 through the disk, with 74 MiB resident where it had 58 to 62. It now sends 2 to 44, with 59 to 62 resident.
+- A recall waited for peers to finish reading other values, so that those could go. But a pull waits for another that brings a buffer which both share, so the job hung. It now waits 1 s.
+- A restore read the cold arguments of every pinned task back at once to send them, and 32 MiB failed a budget of 8. Workers now send them under the usual credit.
+- The steward was suspected of costing a simulated trap its restores. In 3,000 seeds there were 3,590 with it and 3,568 without: 60 seeds were too few.
