@@ -12,7 +12,7 @@ MIB = 1 << 20
 
 
 class MemoryDiskTest(ClusterTest):
-    def start(self, machines: int, *arguments: object) -> str:
+    def hoard(self, machines: int, *arguments: object) -> str:
         """Each machine has 256 MiB."""
         self.files = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory("", "", "/dev/shm", True)))
         limits = {"SLURMD_NODENAME": "here", "SLURM_MEM_PER_NODE": str(256 * machines)}
@@ -29,7 +29,7 @@ class MemoryDiskTest(ClusterTest):
             return self.saved_bytes()
 
     def test_checkpoints_give_way_to_a_job_that_grows(self) -> None:
-        job = self.start(1, 80, self.release_file, "twice")
+        job = self.hoard(1, 80, self.release_file, "twice")
         eventually("all is saved", lambda: self.saved_bytes() >= 80 * MIB)
         self.release()
         eventually("it has grown", pathlib.Path(f"{self.release_file}.2.made").exists)
@@ -39,7 +39,7 @@ class MemoryDiskTest(ClusterTest):
         self.assertEqual(self.wait(job)["result"], "320")
 
     def test_a_job_that_leaves_room_is_restored(self) -> None:
-        job = self.start(2, 64, self.release_file)
+        job = self.hoard(2, 64, self.release_file)
         self.await_checkpoint(job)
         self.await_checkpoint(job)
         os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
