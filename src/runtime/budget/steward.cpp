@@ -14,6 +14,9 @@ constexpr std::uint32_t old_age_step = 16;
 // cannot be evicted, might take its room for good.
 constexpr std::uint32_t young_age = 8;
 
+// A sixteenth of a smaller one is so little room that only a job which reads much back makes do with it.
+constexpr std::size_t roomy_budget_bytes = std::size_t{256} << 20;
+
 // After a search that found nothing, it rests for this long, or this many times what the search took.
 constexpr Duration least_rest = std::chrono::milliseconds(2);
 constexpr int rest_in_searches = 4;
@@ -143,9 +146,9 @@ bool Steward::evict(ThreadContext& context) {
   const Evictor::Outcome outcome =
       wanted.bytes != 0 ? evictor_.evict(context, wanted.bytes, wanted.least_age) : Evictor::Outcome::futile;
   if (outcome == Evictor::Outcome::evicted) {
-    // More room only helps a job that reads much back. With peers, the rest of the budget is for copies.
-    const bool relies =
-        domain_.alone() && allowance_bytes_ != 0 && store_.read_bytes.load(relaxed) > budget_.limit() / 2;
+    const bool reads_much = allowance_bytes_ != 0 && store_.read_bytes.load(relaxed) > budget_.limit() / 2;
+    // With peers, the rest of the budget is for copies.
+    const bool relies = domain_.alone() && (reads_much || budget_.limit() >= roomy_budget_bytes);
     if (budget_.firm() <= budget_.tight()) budget_.rely_on_eviction(relies);
     return true;
   }
