@@ -40,7 +40,10 @@ void Worker::run_errand(Task& task) {
 
 void Worker::send_on(Task& task) {
   Parcel& arguments = *task.arguments;
-  if (!reservation_.read_back_to_send(task)) return;
+  task_ = &task;
+  const bool is_pinned = reservation_.read_back_to_send(task);
+  task_ = nullptr;
+  if (!is_pinned) return;
   follow_epoch();
   let_go_of(*this, task, epoch_);
   release(arguments);  // the pin
