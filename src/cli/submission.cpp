@@ -8,12 +8,15 @@
 #include <regex>
 #include <sstream>
 
+#include "cli/emitted_files.hpp"
 #include "cli/environment_choice.hpp"
+#include "cli/holders.hpp"
+#include "cli/launch/job_folder.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
+#include "cli/placed_inputs.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
-#include "folder/blob_store.hpp"
 #include "folder/identity.hpp"
 #include "launch/file_names.hpp"
 #include "launch/spared_inputs.hpp"
@@ -108,20 +111,12 @@ bool copies_share_file_system(const Json& copies) {
   return devices.size() == 1 && files.size() == copies.size();
 }
 
-// A job outlives a restart of every keeper, so a command that has reached the cluster once does not give up
-// at the first silence.
-Json poll(Client& client, const std::string& type, const Json& request) {
-  try {
-    return client.try_call(type, request, 2s);
-  } catch (const NoAnswer& error) {
-    if (!client.has_answered()) throw;
-    return {{"again", error.what()}, {"unheard", true}};
-  }
-}
-
-void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Blob& blob) {
+// Returns what the next "submit" should repeat.
+Json upload(keeper::Connection& receiver, const Parcel& parcel, const std::string& hash) {
+  const fs::path& file = parcel.files.at(hash);
+  const keeper::Blob blob{hash, fs::file_size(file)};
   receiver.set_timeout(keeper::bulk_timeout);
-  receiver.call("put", {{"blob", blob}});
+  receiver.call("put", {{"blob", blob}, {"job", parcel.submission.id}});
   std::uint64_t left = blob.bytes;
   keeper::read_chunks(file, [&](std::string_view bytes) {
     check_interrupt();
@@ -130,21 +125,22 @@ void upload(keeper::Connection& receiver, const fs::path& file, const keeper::Bl
     left -= bytes.size();
   });
   if (left > 0) throw std::runtime_error(file.string() + " changed while it was being sent");
-  (void)receiver.reply();
+  Json answer = receiver.reply();
   receiver.set_timeout(2s);
+  return answer;
 }
 
 // For when the coordinator has no room. Returns the machine that took the files, or null if one that may
 // have room does not answer.
 Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
-  const Json status = poll(client, "status", {{"jobs", false}});
+  const Json status = client.poll("status", {{"jobs", false}});
   bool all_refuse = !status.contains("again");
   for (const Json& machine : status.value("machines", Json::array())) {
     if (machine.at("state") != "up" || machine.at("name") == status.at("coordinator")) continue;
     try {
       keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
       const Json boot = receiver.call("ping").at("boot");
-      for (const auto& [hash, file] : parcel.files) upload(receiver, file, {hash, fs::file_size(file)});
+      for (const auto& [hash, file] : parcel.files) upload(receiver, parcel, hash);
       return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
     } catch (const keeper::NetworkError&) {
       all_refuse = false;
@@ -158,7 +154,7 @@ Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& r
 
 // Whether the machine that upload_elsewhere() gave has gone down or started again since.
 bool is_lost(Client& client, const Json& holder) {
-  const Json status = poll(client, "status", {{"jobs", false}});
+  const Json status = client.poll("status", {{"jobs", false}});
   if (status.contains("again")) return false;
   const auto is_there = [&](const Json& machine) {
     return machine.at("name") == holder.at("name") && machine.at("state") != "down" &&
@@ -166,33 +162,6 @@ bool is_lost(Client& client, const Json& holder) {
   };
   return std::ranges::none_of(status.at("machines"), is_there) ||
          keeper::has_namesake_at(client.tls(), holder.at("address"), holder.at("name"), holder.at("boot"));
-}
-
-std::optional<keeper::Unpacked> fetch_from(keeper::Connection& holder, const Json& summary,
-                                           const std::optional<fs::path>& folder) {
-  keeper::ResultReader reader(folder);
-  if (!download(holder, summary.at("result_blob"), [&](std::string_view bytes) { reader.append(bytes); }))
-    return std::nullopt;
-  return reader.publish();
-}
-
-std::optional<keeper::Unpacked> fetch_from_holders(Client& client, const Json& summary,
-                                                   const std::optional<fs::path>& folder) {
-  const Json status = client.call("status", {{"jobs", false}});
-  for (const Json& copy : summary.at("result_copies")) {
-    for (const Json& machine : status.at("machines")) {
-      if (machine.at("name") != copy.at("machine") || machine.at("state") == "down") continue;
-      try {
-        keeper::Connection holder(client.tls(), machine.at("address").get<std::string>());
-        if (auto result = fetch_from(holder, summary, folder)) return result;
-      } catch (const keeper::NetworkError&) {
-        continue;
-      } catch (const keeper::Refusal&) {
-        continue;
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 // Without the result's files, which may be terabytes.
@@ -227,6 +196,14 @@ void complete_results(Client& client, Json& status) {
   }
 }
 
+void name_inputs(keeper::Submission& submission, const std::vector<NamedInput>& named) {
+  const auto by_path = submission.inputs;
+  for (const auto& [name, path, is_temporary] : named) {
+    if (is_temporary) submission.inputs.erase(path);
+    submission.inputs[name] = by_path.at(path);
+  }
+}
+
 }  // namespace
 
 Parcel wrap(const JobOptions& options) {
@@ -236,7 +213,8 @@ Parcel wrap(const JobOptions& options) {
                  .checkpoints = !options.no_checkpoints,
                  .trace = options.trace,
                  .priority = options.priority,
-                 .least_machines = options.least_machines}};
+                 .least_machines = options.least_machines,
+                 .whole_result = options.whole_result}};
   keeper::Submission& submission = parcel.submission;
   if (!std::regex_match(submission.id, std::regex("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"))) {
     throw std::runtime_error(
@@ -252,9 +230,19 @@ Parcel wrap(const JobOptions& options) {
   submission.program = add(program);
   submission.origins = keeper::origins_here(program);
 
-  Names inputs = inputs_among(options.command);
-  inputs.insert(inputs.end(), options.inputs.begin(), options.inputs.end());
+  if (!options.out.empty()) {
+    require_writable(options.out);
+    submission.out = fs::absolute(options.out);
+  }
+  Names inputs = options.inputs;
+  submission.sources = take_sources(inputs);
+  submission.shared_inputs = shared_files(options.shared_inputs);
+  for (const std::string& name : submission.shared_inputs)
+    submission.inputs[name] = add(parcel.copies.emplace_back(pin_shared_file(name))->path());
+  std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
+  for (const NamedInput& input : options.named_inputs) inputs.push_back(input.path);
   for (const std::string& input : inputs) {
+    if (submission.sources.contains(input) || submission.inputs.contains(input)) continue;
     if (!fs::is_regular_file(input))
       throw std::runtime_error(fmt::format("the input '{}' is not a file", input));
     if (fs::file_size(input) > max_input_bytes)
@@ -262,6 +250,7 @@ Parcel wrap(const JobOptions& options) {
     submission.inputs[input] =
         add(has_no_true_size(input) ? parcel.copies.emplace_back(copy_of(input))->path() : fs::path(input));
   }
+  name_inputs(submission, options.named_inputs);
   submission.environment = choose_environment(options);
   if (const std::string excess = keeper::excess_of(submission); !excess.empty())
     throw std::runtime_error(excess);
@@ -272,7 +261,8 @@ Parcel wrap(const JobOptions& options) {
     parcel.copies.push_back(copy_standard_input(max_standard_input_bytes));
     submission.inputs[launch::standard_input] = add(parcel.copies.back()->path());
   } else {
-    submission.lacks_standard_input = kind != InputKind::empty;
+    submission.lacks_standard_input =
+        kind != InputKind::empty && !submission.inputs.contains(launch::standard_input);
   }
   return parcel;
 }
@@ -282,6 +272,8 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
+  for (const auto& [name, source] : submission.sources)
+    request["source_receipts"][source.job] = read_receipt(client.dir(), source.job);
   Json holder;             // of the files, if that is not the coordinator
   bool may_exist = false;  // the cluster may have taken the job
   for (Instant deadline = now() + patience;;) {
@@ -290,7 +282,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
     if (!holder.is_null() && is_lost(client, holder)) holder = nullptr;
     request.erase("uploaded_to");
     if (!holder.is_null()) request["uploaded_to"] = holder.at("name");
-    const Json answer = poll(client, "submit", request);
+    const Json answer = client.poll("submit", request);
     if (answer.value("copying", false)) deadline += now() - began;
     if (answer.contains("life") || (!request["ticket"].is_null() && client.doubts() != doubts))
       may_exist = true;
@@ -307,7 +299,7 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
     } else if (answer.contains("missing")) {
       try {
         for (const std::string& hash : answer["missing"].get<std::set<std::string>>()) {
-          upload(client.connection(), parcel.files.at(hash), {hash, fs::file_size(parcel.files.at(hash))});
+          request.update(upload(client.connection(), parcel, hash));
         }
         deadline += now() - began;
       } catch (const keeper::NetworkError&) {
@@ -334,17 +326,21 @@ void submit(Client& client, const Parcel& parcel, Duration patience) {
 bool lacked_standard_input(const Json& job) { return job.at("error") == keeper::unsent_input_error; }
 
 Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
-               const std::function<void()>& check) {
+               const std::function<void()>& check, EmittedFiles* emitted) {
   const Instant began = now();
   ProgressLine progress;
   StallWatch stall(client.dir());
   Json request = first_inquiry(client, job);
   for (Instant heard = now();;) {
     if (check) check();
-    Json answer = poll(client, "wait", request);
+    Json answer = client.poll("wait", request);
     remark_on_namesakes(answer);
     // From here on it is that job, even if another takes its id.
     if (answer.contains("life")) request = {{"job", job}, {"life", answer["life"]}};
+    if (emitted != nullptr && answer.contains("emitted_files")) {
+      request["emitted_files"] = answer["emitted_files"];
+      emitted->keep_up_with(answer);
+    }
     if (!answer.contains("unheard")) heard = now();
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
@@ -376,7 +372,7 @@ keeper::Unpacked fetch_result(Client& client, const std::string& job, const std:
                                            summary["state"].get<std::string>(),
                                            error.empty() ? "" : ": " + error));
     }
-    if (auto result = fetch_from_holders(client, summary, folder)) return std::move(*result);
+    if (auto result = Holders(client).fetch_result(summary, folder)) return std::move(*result);
     if (now() > deadline)
       throw std::runtime_error(fmt::format("no machine that is up has a sound copy of job {}'s result", job));
   }

@@ -17,6 +17,8 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/node/input_origins.hpp"
+#include "keeper/out_folder.hpp"
 #include "keeper/passage.hpp"
 #include "launch/result_room.hpp"
 
@@ -141,12 +143,12 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     throw Refusal(fault);
   if (type == "fetch") {
     machine_.blobs.serve(*connection, request);
+  } else if (type == "extents") {
+    HeldBlob::serve(machine_, *connection, request);
+  } else if (type == "fill_out") {
+    fill_out(machine_, *connection, request);
   } else if (type == "put") {
-    const Blob blob = request.at("blob");
-    machine_.blobs.require_room(blob.bytes);
-    connection->send(Json::object());
-    machine_.blobs.add([&](const Sink& sink) { connection->receive_bytes(blob.bytes, sink); }, blob);
-    connection->send(Json::object());
+    take_upload(*connection, request);
   } else if (type == "copy") {
     machine_.checkpoints.receive(*connection, request);
   } else if (type == "fetch_bundle") {
@@ -172,6 +174,24 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     if (type == "status") ::malloc_trim(0);
   }
   return true;
+}
+
+void Requests::take_upload(Connection& client, const Json& request) {
+  const Blob blob = request.at("blob");
+  machine_.blobs.require_room(blob.bytes);
+  client.send(Json::object());
+  Json answer = Json::object();
+  const auto choose = [&] {
+    return coordinator_ ? coordinator_->follower_for(request.value("job", "")) : std::nullopt;
+  };
+  if (const auto follower = blob.bytes < least_overlapped_bytes ? std::nullopt : machine_.loop.ask(choose)) {
+    answer["follower"] = follower->name;
+    in_background([&machine = machine_, address = follower->address, blob] {
+      machine.caller.call(address, "obtain", {{"blob", blob}, {"relay", machine.self.address}});
+    });
+  }
+  machine_.blobs.add([&](const Sink& sink) { client.receive_bytes(blob.bytes, sink); }, blob);
+  client.send(answer);
 }
 
 // The client may have stood still since the coordinator let this machine go, and so may the disk. So the last
@@ -215,6 +235,9 @@ Json Requests::compute(const Json& request) {
   if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
+  if (type == "obtain") return {{"path", machine_.blobs.obtain(request.at("blob"), request.at("relay"), {})}};
+  if (type == "checksums") return machine_.blobs.checksums_of(request.at("blob"));
+  if (type == "write_out") return write_out(machine_, request);
   if (type == "release") return release(request);
   if (type == "inquire_here")
     return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
@@ -236,7 +259,7 @@ Json Requests::compute(const Json& request) {
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
   if (!std::set<std::string>{"submit", "wait", "cancel", "hold", "resume", "lives", "delete", "retire",
-                             "status", "inquire"}
+                             "status", "inquire", "post", "letters"}
            .contains(type)) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }

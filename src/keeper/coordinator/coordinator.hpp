@@ -3,6 +3,7 @@
 
 #include "keeper/coordinator/departures.hpp"
 #include "keeper/coordinator/holder_spreader.hpp"
+#include "keeper/coordinator/mail_desk.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -38,11 +39,13 @@ class Coordinator {
   // The first three are answered when they have come about, or else within a second with how the job stands,
   // and the client then asks again. A request may arrive late or twice, so one that names a "life" applies to
   // that job alone. A "job" may be named as in set_aside.hpp. One with a "receipt" is refused if a plain id
-  // is in doubt.
+  // is in doubt. It also takes the requests of folder/letter.hpp.
   void handle(const Json& request, const Reply& reply);
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
   [[nodiscard]] const NamedAddresses& dropped() const { return roster_.dropped(); }
+  // The machine that should take the second copy of what is being uploaded here for that job, if any is up.
+  [[nodiscard]] std::optional<Member> follower_for(const std::string& job) const;
 
  private:
   struct Waiter {
@@ -51,6 +54,7 @@ class Coordinator {
     bool for_end = false;
     Instant since;
     Reply reply;
+    std::size_t emitted_files = SIZE_MAX;  // it is also answered once there are more
   };
 
   void request_advance();
@@ -58,6 +62,9 @@ class Coordinator {
   void name_deputies();
   void answer_waiters();
   void erase(const std::string& id);
+  // These two return "" if there is none.
+  [[nodiscard]] std::string objection_to_sources(const Json& request, const Submission& submission) const;
+  [[nodiscard]] std::string objection_to_deleting(const std::string& id) const;
   void submit(const Json& request, const Reply& reply);
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);
@@ -108,6 +115,7 @@ class Coordinator {
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted
+  MailDesk mail_desk_{leadership_, jobs_};
   std::vector<Waiter> waiters_;
   std::vector<std::pair<Json, Reply>> put_off_;  // until the machines have said what they keep
 };

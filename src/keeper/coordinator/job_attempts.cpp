@@ -60,6 +60,7 @@ Order Job::idle_order() const {
           .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
+          .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
           .is_trunk = allows_groups()};
 }
@@ -114,7 +115,12 @@ void Job::drive() {
   current_->signal.finishing = true;
   current_->figures = root.figures;
   publish(signal_prefix, current_->signal);
-  keep_result(root.result, {run.order().machines.front()});
+  std::vector<Blob> segments;
+  segments.reserve(root.segments.size());
+  for (const auto& [segment, writer] : root.segments) segments.push_back(segment);
+  keep_result(root.result, segments);
+  result_->at(root.result.hash).hint(run.order().machines.front());
+  for (const auto& [segment, writer] : root.segments) result_->at(segment.hash).hint(writer);
   finish();
 }
 
@@ -172,6 +178,10 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       record_.checkpoint = {};
       record_.checkpoint_seconds = 0;
       break;
+    case Step::restart_with_copies:
+      record_.places_inputs = false;
+      ++record_.narrowings;
+      return stop(decision.reason, true);
     case Step::restart:
       break;
   }
@@ -403,6 +413,7 @@ void Job::stop(const std::string& reason, bool gave_way) {
   // The order that matters is the one in which the checkpoint was made.
   if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
     placement_.prefer(current_->run.order().machines, current_->run.order().working);
+  if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->run.order().token);
   current_.reset();
   result_.reset();
   mover_.reset();

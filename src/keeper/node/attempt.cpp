@@ -88,23 +88,28 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
       sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
       share_{.token = order_.token},
       checkpoint_{.attempt = order_.attempt} {
-  const std::string relay = position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]);
-  Names sources;
-  for (const std::string& holder : order_.holders) sources.push_back(address_of(holder));
+  Suppliers suppliers{position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]),
+                      order_.holders, order_.whereabouts,
+                      lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })};
+  std::ranges::transform(suppliers.holders, suppliers.holders.begin(), address_of);
+  for (auto& [hash, holders] : suppliers.whereabouts.holders)
+    std::ranges::transform(holders, holders.begin(), address_of);
   const bool working = position < order_.working;
   // The janitor keeps the board's order, so this cannot come after a later attempt's, or after the job's end.
-  machine.janitor.post([&machine, order = order_, working, relay, sources, over = over_,
+  machine.janitor.post([&machine, order = order_, working, suppliers, over = over_,
                         then = lifetime_.bind([this](auto prepared) { on_prepared(std::move(prepared)); })] {
     if (*over) return;
     // Whoever lets go of the folder last deletes it.
     const auto release = [&machine, job = order.submission.id, token = order.token](Prepared* prepared) {
       machine.janitor.post([&machine, job, token] { machine.checkpoints.end_attempt(job, token); });
+      for (const std::string& hash : prepared->segments)
+        machine.janitor.post([&machine, hash] { machine.blobs.drop_cached({hash}); });
       machine.janitor.post([folder = std::unique_ptr<Prepared>(prepared)->folder] { discard(folder); });
     };
     const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);
     if (!working || prepared->verdict.trouble != Trouble::none) return then(prepared);
-    in_background([&machine, submission = order.submission, relay, sources, over, prepared, then] {
-      fetch_files(machine, submission, relay, sources, *over, *prepared);
+    in_background([&machine, submission = order.submission, suppliers, over, prepared, then] {
+      fetch_files(machine, submission, suppliers, *over, *prepared);
       then(prepared);
     });
   });
@@ -283,9 +288,25 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     events_.on_groups(message, prepared_->folder / "result");
   } else if (type == "done") {
     on_done(message);
+  } else if (type == "mail") {
+    on_mail(domain, message);
   } else if (type == "answer") {
     on_answer(domain, message);
   }
+}
+
+void Attempt::on_mail(const Domain& domain, const Json& message) {
+  const auto tell = [this](std::uint32_t index, const Json& answer) {
+    const Domain& asker = domains_.at(index - domains_.front().slot.domain);
+    if (asker.process) asker.process->send(answer);
+  };
+  if (!mail_) {
+    mail_.emplace(machine_,
+                  MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_,
+                                      auditor(Occasion::checkpoint), over_},
+                  AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this)});
+  }
+  if (!spoiled()) mail_->take(domain.slot.domain, message.at("requests"));
 }
 
 void Attempt::on_crashed(const Domain& domain, const Json& message) {
@@ -307,6 +328,8 @@ void Attempt::on_crashed(const Domain& domain, const Json& message) {
 
 void Attempt::on_started(Domain& domain, const Json& message) {
   domain.started = true;
+  if (prepared_->input_server && !message.value("places_inputs", false))
+    return complain({Trouble::no_placing, "its program was built with an earlier version of Troth"});
   share_.pauses = message.value("pauses", false);
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);
@@ -368,6 +391,10 @@ void Attempt::accuse(const std::string& other, Duration silence) {
 
 void Attempt::on_done(const Json& message) {
   done_ = true;
+  if (const Json spread = message.value("spread", Json()); !spread.is_null()) {
+    for (const Json& segment : spread.at("segments"))
+      share_.segments.emplace_back(segment, segment.at("machine"));
+  }
   const auto then = lifetime_.bind([this](const Blob& result, const Json& figures, const std::string& error) {
     if (!error.empty()) {
       done_ = false;
@@ -377,18 +404,17 @@ void Attempt::on_done(const Json& message) {
     share_.figures = figures;
     events_.on_share();
   });
-  in_background([&machine = machine_, job = order_.submission.id, life = order_.life, prepared = prepared_,
-                 inputs = list_inputs(order_.submission), message, then] {
+  in_background([&machine = machine_, order = order_, prepared = prepared_, message, then] {
     try {
       const fs::path folder = prepared->folder / "result";
       Json figures = message;
-      for (const char* key : {"type", "text_file", "text_blob", "files"}) figures.erase(key);
+      for (const char* key : {"type", "text_file", "text_blob", "files", "spread"}) figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();
       if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
       if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
       figures["result_files"] = message.value("files", Json::array()).size();
       const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(job, life, inputs, message, folder, sink); });
+          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, sink); });
       then(result, figures, "");
     } catch (const std::exception& error) {
       then(Blob{}, Json(), std::string(error.what()));
@@ -441,7 +467,11 @@ void Attempt::report(Verdict verdict) {
 std::function<Verdict()> Attempt::auditor(Occasion occasion) const {
   return [&machine = machine_, submission = order_.submission, prepared = prepared_, occasion] {
     if (prepared && prepared->output && occasion != Occasion::checkpoint) prepared->output->flush();
-    return prepared ? audit_files(machine, submission, *prepared, occasion) : Verdict{};
+    if (!prepared) return Verdict{};
+    Verdict verdict = audit_files(machine, submission, *prepared, occasion);
+    return occasion == Occasion::result && verdict.trouble == Trouble::none
+               ? take_segments(machine, *prepared)
+               : verdict;
   };
 }
 
@@ -476,6 +506,7 @@ void Attempt::tick() {
 Tally Attempt::tally() const {
   Tally total = checkpoint_;
   for (const Domain& domain : domains_) merge(total, domain.progress);
+  if (const std::string note = mail_ ? mail_->note() : ""; !note.empty()) total.note = note;
   if (total.note.empty() && prepared_ && prepared_->output && prepared_->output->was_cut())
     total.note = fmt::format("what its tasks print on {} has been cut", machine_.self.name);
   const Usage usage = sampler_.usage();

@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/placed_inputs.hpp"
 #include "launch/trace.hpp"
 #include "memory/heap.hpp"
 #include "runtime/domain/bindings.hpp"
@@ -21,6 +22,8 @@
 #include "runtime/domain/links.hpp"
 #include "runtime/domain/logical_machines.hpp"
 #include "runtime/domain/memos.hpp"
+#include "runtime/domain/names.hpp"
+#include "runtime/domain/outbox.hpp"
 #include "runtime/domain/outlet.hpp"
 #include "runtime/domain/peer_loads.hpp"
 #include "runtime/domain/resting.hpp"
@@ -51,6 +54,10 @@ struct Attempt {
   // The trunk of a job may send groups away, and a group may not. Both need a folder for their bundles.
   enum class Kind : std::uint8_t { whole, trunk, group } kind = Kind::whole;
   std::shared_ptr<Disk> bundles{};
+  std::map<std::string, launch::PlacedInput> placed_inputs{};  // by name
+  std::string input_socket{};
+  std::shared_ptr<Disk> envelopes{};  // see launch/mail.hpp
+  std::string envelope_prefix{};
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
@@ -157,6 +164,7 @@ struct Domain {
   ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
   std::atomic<Waiter*> newly_withheld{nullptr};
+  Outbox outbox{};
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
   std::atomic<bool> has_watched{false};
@@ -166,6 +174,11 @@ struct Domain {
 
 inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {
   return (spec.flags & TaskSpec::group) != 0 && domain.attempt.kind == Attempt::Kind::trunk;
+}
+
+// Such a task is domain 0's, whatever its hints.
+inline bool is_for_root_domain(const Domain& domain, const TaskSpec& spec) {
+  return is_withheld(domain, spec) || spec.kind == receive_kind;
 }
 
 }  // namespace troth::runtime

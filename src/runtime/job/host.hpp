@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "launch/extent.hpp"
 #include "launch/groups.hpp"
+#include "launch/mail.hpp"
 #include "runtime/domain/bytes.hpp"
 #include "runtime/domain/cell.hpp"
 #include "runtime/domain/service.hpp"
@@ -52,6 +54,19 @@ struct Evictions {
   }
 };
 
+// A finished file with the pieces of the result that one domain wrote.
+struct Segment {
+  std::array<char, 32> hash{};
+  std::uint64_t bytes = 0;
+  std::uint64_t domain = 0;
+};
+
+struct Segments {
+  std::vector<Segment> each;
+  std::vector<launch::Extent> extents;       // of all the result's files, in order
+  std::vector<std::uint64_t> extent_counts;  // by file
+};
+
 struct Totals {
   std::uint64_t tasks = 0;
   std::uint64_t restored_tasks = 0;
@@ -69,6 +84,7 @@ struct Totals {
   std::vector<std::uint64_t> profile;  // see domain/profile.hpp
   RemoteOperations operations;
   Evictions evictions;
+  Segments segments{};
 };
 
 struct SavedPart {
@@ -110,6 +126,11 @@ class Host {
   virtual void expect_result(std::uint64_t /*bytes*/) {}
   virtual void begin_result(const report& /*result*/) {}
   virtual void append_to_result(const report& /*result*/, std::size_t /*file*/, Bytes /*piece*/) {}
+  // In any domain and in the background, if it takes_segments(): pieces go to its segment instead. The first
+  // returns their offset, and the second none if nothing was appended.
+  virtual std::uint64_t append_to_segment(Bytes /*bytes*/) { return 0; }
+  virtual std::optional<Segment> close_segment() { return std::nullopt; }
+  [[nodiscard]] virtual bool takes_segments() const { return false; }
   virtual void finished(const report& result, const Totals& totals) = 0;
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;
@@ -121,6 +142,11 @@ class Host {
   // must go on in a new attempt that has no groups.
   virtual void offer_groups(const std::vector<GroupRequest>& /*requests*/) {}
   virtual void groups_failed(std::string_view /*why*/) {}
+
+  // Each request is answered by Agent::mail_answered(). The second is this machine's fault, and ends the
+  // attempt.
+  virtual void post(const std::vector<launch::MailRequest>& /*requests*/) {}
+  virtual void cannot_emit(std::string_view /*why*/) {}
 
   // Any thread may call this, for a finished file of a part that is still being written.
   virtual void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) = 0;

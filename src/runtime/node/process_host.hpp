@@ -9,9 +9,11 @@
 #include "runtime/guest/library_census.hpp"
 #include "runtime/inspect/inspector.hpp"
 #include "runtime/node/background_work.hpp"
+#include "runtime/node/direct_mail.hpp"
 #include "runtime/node/helper_threads.hpp"
 #include "runtime/node/lateness_probe.hpp"
 #include "runtime/node/result_files.hpp"
+#include "runtime/node/segment_file.hpp"
 #include "runtime/node/threads.hpp"
 #include "runtime/store/local_disk.hpp"
 
@@ -31,6 +33,9 @@ class ProcessHost final : public Host {
   void expect_result(std::uint64_t bytes) override;
   void begin_result(const report& result) override;
   void append_to_result(const report& result, std::size_t file, Bytes piece) override;
+  std::uint64_t append_to_segment(Bytes bytes) override;
+  std::optional<Segment> close_segment() override;
+  [[nodiscard]] bool takes_segments() const override { return !launch_.segment_line.empty(); }
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
@@ -40,6 +45,8 @@ class ProcessHost final : public Host {
     tell({{"type", "groups"}, {"requests", requests}});
   }
   void groups_failed(std::string_view why) override { tell({{"type", "groups_failed"}, {"error", why}}); }
+  void post(const std::vector<launch::MailRequest>& requests) override;
+  void cannot_emit(std::string_view why) override;
   void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) override {
     tell({{"type", "checkpoint_file"}, {"epoch", epoch}, {"file", name}, {"bytes", bytes}});
   }
@@ -81,8 +88,10 @@ class ProcessHost final : public Host {
   Domain& domain_;
   LibraryCensus* libraries_;
   Threads* threads_ = nullptr;
-  Inspector inspector_;  // the listener's
-  ResultFiles files_;    // the background's
+  Inspector inspector_;           // the listener's
+  ResultFiles files_;             // the background's
+  SegmentFile segment_{launch_};  // likewise
+  DirectMail direct_mail_;
   std::mutex telling_;
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;
