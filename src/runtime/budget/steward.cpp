@@ -14,6 +14,9 @@ constexpr std::uint32_t old_age_step = 16;
 // cannot be evicted, might take its room for good.
 constexpr std::uint32_t young_age = 8;
 
+// A sixteenth of a smaller one is so little room that only a job which reads much back makes do with it.
+constexpr std::size_t roomy_budget_bytes = std::size_t{256} << 20;
+
 // After a search that found nothing, it rests for this long, or this many times what the search took.
 constexpr Duration least_rest = std::chrono::milliseconds(2);
 constexpr int rest_in_searches = 4;
@@ -22,6 +25,8 @@ constexpr Duration longest_rest = std::chrono::milliseconds(200);
 
 // A recall that does not fit waits this long for running tasks to end, since they may be polling for it.
 constexpr std::chrono::seconds longest_recall_wait{30};
+// A peer's read may itself be waiting for the recall, if the two values share a buffer.
+constexpr std::chrono::seconds longest_wait_for_readers{1};
 
 std::size_t less_or_zero(std::size_t from, std::size_t amount) { return from - std::min(from, amount); }
 
@@ -55,11 +60,12 @@ void Steward::follow_budget() {
   // Each stall raises the ceiling. A job that has no allowance may have a few, and yet fit.
   const bool stalls =
       budget_.ceiling() > std::max(budget_.tight(), allowance_bytes_ != 0 ? 0 : limit / 8 * 7);
+  const bool loop_fills = budget_.ceiling_is_raised() && budget_.blocked_tasks() != 0 && firm > limit / 8 * 7;
   const bool overflows = firm + (wanted_bytes_ != 0 ? budget_.reserved() + wanted_bytes_ : 0) > limit;
 
   const std::uint64_t cold = store_.cold_bytes.load(relaxed);
   const std::uint64_t most = cold + cold / 4 + limit;
-  if (stands_still || stalls || overflows) {
+  if (stands_still || stalls || loop_fills || overflows) {
     allowance_bytes_ = most;
   } else {
     const bool is_over = cold == 0 && firm < limit / 2 && budget_.held_tasks() == 0;
@@ -140,8 +146,10 @@ bool Steward::evict(ThreadContext& context) {
   const Evictor::Outcome outcome =
       wanted.bytes != 0 ? evictor_.evict(context, wanted.bytes, wanted.least_age) : Evictor::Outcome::futile;
   if (outcome == Evictor::Outcome::evicted) {
+    const bool reads_much = allowance_bytes_ != 0 && store_.read_bytes.load(relaxed) > budget_.limit() / 2;
     // With peers, the rest of the budget is for copies.
-    if (budget_.firm() <= budget_.tight()) budget_.rely_on_eviction(domain_.alone());
+    const bool relies = domain_.alone() && (reads_much || budget_.limit() >= roomy_budget_bytes);
+    if (budget_.firm() <= budget_.tight()) budget_.rely_on_eviction(relies);
     return true;
   }
   if (wanted.bytes != 0 && wanted.least_age != old_age && budget_.relies_on_eviction())
@@ -164,9 +172,11 @@ bool Steward::serve_recall(ThreadContext& context) {
   // What it reads back cannot be evicted until the peer has it.
   if (bytes > 1 && budget_.firm() + bytes > limit - limit / 16) {
     const Evictor::Outcome outcome = evictor_.evict(context, limit);
-    if (outcome != Evictor::Outcome::futile) return outcome == Evictor::Outcome::evicted;
+    if (outcome == Evictor::Outcome::evicted) return true;
     const Instant now = domain_.clock.now();
     recalls_stuck_since_ = std::min(recalls_stuck_since_, now);
+    if (outcome == Evictor::Outcome::must_wait && now - recalls_stuck_since_ < longest_wait_for_readers)
+      return false;
     if (budget_.firm() + bytes > limit && !domain_.scheduler.is_at_rest(budget_.blocked_tasks()) &&
         now - recalls_stuck_since_ < longest_recall_wait)
       return false;

@@ -32,6 +32,10 @@ class Disk {
   [[nodiscard]] virtual std::uint64_t room() const { return std::uint64_t{1} << 50; }
   // Then to write to it frees no memory.
   [[nodiscard]] virtual bool is_in_memory() const { return false; }
+  // These two matter only then. The first is for the housekeeper, and deletes checkpoints if the heap has
+  // come to need their memory. The second throws unless `bytes` more would fit beside the heap.
+  virtual void follow_heap(std::size_t /*resident_bytes*/, bool /*may_delete*/) {}
+  virtual void require_memory_for(std::uint64_t /*bytes*/) const {}
   // For messages.
   [[nodiscard]] virtual std::string place() const { return "the disk"; }
 };
