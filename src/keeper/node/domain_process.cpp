@@ -48,10 +48,21 @@ void ProcessGroups::end_all() {
 }
 
 struct DomainProcess::State {
+  Loop& loop;
   Events events;
   int control = -1;  // while the loop has it open
   std::string unread;
   bool dismissed = false;
+  std::string unsent;
+
+  // What the socket does not take now is tried again shortly, since the loop must not wait for a node.
+  static void flush(const std::shared_ptr<State>& state) {
+    std::string& rest = state->unsent;
+    if (state->control < 0 || state->dismissed) return;
+    const ssize_t count = ::send(state->control, rest.data(), rest.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count > 0) rest.erase(0, static_cast<std::size_t>(count));
+    if (!rest.empty()) state->loop.after(std::chrono::milliseconds(2), [state] { flush(state); });
+  }
 
   // Returns false at the end of the stream.
   bool drain() {
@@ -76,7 +87,7 @@ struct DomainProcess::State {
 DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started, Events events)
     : groups_(groups),
       pid_(started.pid),
-      state_(std::make_shared<State>(State{std::move(events), started.control.get()})) {
+      state_(std::make_shared<State>(State{loop, std::move(events), started.control.get()})) {
   loop.watch(std::move(started.control), [state = state_](int) {
     if (state->drain()) return true;
     state->control = -1;
@@ -96,9 +107,9 @@ DomainProcess::~DomainProcess() {
 }
 
 void DomainProcess::send(const Json& message) const {
-  // The few short lines that go this way cannot fill the socket unless the node has hung, which is noticed.
-  const std::string line = to_text(message) + "\n";
-  if (state_->control >= 0) ::send(state_->control, line.data(), line.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  const bool is_flushing = !state_->unsent.empty();
+  state_->unsent += to_text(message) + "\n";
+  if (!is_flushing) State::flush(state_);
 }
 
 }  // namespace troth::keeper
