@@ -88,9 +88,10 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
       sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
       share_{.token = order_.token},
       checkpoint_{.attempt = order_.attempt} {
-  Suppliers suppliers{position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]),
-                      order_.holders, order_.whereabouts,
-                      lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })};
+  Suppliers suppliers{
+      position == 0 ? order_.relay : address_of(order_.machines[(position - 1) / relay_fan_out]),
+      order_.holders, order_.whereabouts,
+      lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })};
   std::ranges::transform(suppliers.holders, suppliers.holders.begin(), address_of);
   for (auto& [hash, holders] : suppliers.whereabouts.holders)
     std::ranges::transform(holders, holders.begin(), address_of);

@@ -209,6 +209,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .checkpoint_dir = submission_.checkpoints ? machine.checkpoints.files_of(submission_.id) : "",
       .restore = parts_for(layout, machine, *prepared_),
       .is_trunk = order.is_trunk,
+      .job_width = order.job_width,
       .bundles = order.bundles};
   common.erase("domain");
   common_ = to_text(common).substr(1);

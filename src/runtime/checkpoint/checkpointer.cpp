@@ -22,6 +22,11 @@ constexpr milliseconds first_interval{2000};
 // and the bytes that soon die: those that last are written once, whatever the interval.
 constexpr std::int64_t cost_share = 60;
 constexpr std::int64_t lone_cost_share = 120;  // one machine fails less often than one of many does
+// A loss strikes only one of a job's groups. With this much more for each group beyond a few, a job that
+// loses a machine every 10 s repeats a fortieth of its work. The limit is what a loss near its end may add.
+constexpr milliseconds interval_for_each_group{500};
+constexpr std::uint32_t few_groups = 16;
+constexpr milliseconds longest_group_interval{60000};
 constexpr double least_busy_share = 0.25;
 // A task that ends this soon is waited for, so that its work is kept. One that has had effects must repeat
 // them exactly if it is saved, so it gets longer.
@@ -249,8 +254,15 @@ void Checkpointer::tend_pause(Instant now) {
 }
 
 Instant Checkpointer::next_cut() const {
-  const bool is_final_due = final_epoch_ > epoch_ && next_ != Instant::max();
-  return is_final_due ? Instant() : std::max(next_, not_before_);
+  if (final_epoch_ && next_ != Instant::max()) {
+    if (*final_epoch_ > epoch_) return {};
+    // Nothing runs meanwhile, and the fault may have been only that a new partner had yet to be told.
+    if (committed_ == false) return std::max(std::min(next_, cut_at_ + shortest_interval), not_before_);
+  }
+  const std::uint32_t groups =
+      domain_.attempt.kind == Attempt::Kind::group && !fixed_interval_ ? domain_.attempt.job_width : 1;
+  const milliseconds least = (groups - std::min(groups, few_groups)) * interval_for_each_group;
+  return std::max({next_, not_before_, cut_at_ + std::min(least, longest_group_interval)});
 }
 
 Instant Checkpointer::next_deadline() const {

@@ -54,6 +54,7 @@ struct Attempt {
   std::shared_ptr<Disk> bundles{};
   std::map<std::string, launch::PlacedInput> placed_inputs{};  // by name
   std::string input_socket{};
+  std::uint32_t job_width = 1;  // as in a Launch
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 

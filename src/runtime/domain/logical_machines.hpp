@@ -29,6 +29,7 @@ struct Team {
 
   [[nodiscard]] Team divided(team share) const;
   [[nodiscard]] bool is_whole() const { return first == 0 && last == UINT32_MAX; }
+  [[nodiscard]] double share() const { return (1.0 + last - first) / 0x1p32; }
   friend bool operator==(const Team&, const Team&) = default;
 };
 

@@ -234,8 +234,7 @@ GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::strin
     });
   }
   out.flush();
-  const Team team = group.tasks.front()->spec.team;
-  return {serial, name, values->second, (1.0 + team.last - team.first) / 0x1p32};
+  return {serial, name, values->second, group.tasks.front()->spec.team.share()};
 }
 
 void Groups::on_quiet() {

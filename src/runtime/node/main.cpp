@@ -102,6 +102,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.misuse_of_input = misuse_of_standard_input;
   attempt.host_cores = usable_cores();
   attempt.bundles = std::make_shared<LocalDisk>(launch.result_dir, launch::spare_disk_bytes);
+  attempt.job_width = std::max(launch.job_width, 1U);
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
   if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;
