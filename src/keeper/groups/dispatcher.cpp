@@ -12,10 +12,10 @@ namespace {
 
 // The coordinator finds a silent machine far sooner. This is for one that only the dispatcher cannot hear.
 constexpr unsigned link_patience_ticks = 30;
-constexpr unsigned redial_ticks = 3;
 constexpr unsigned sweep_ticks = 50;
 constexpr std::size_t reports_a_tick = 128;
-constexpr Duration planning_time_a_machine = 40us;
+// Planning looks at every machine, so it rests this many times as long as it took, or for a tick.
+constexpr int rest_after_planning = 8;
 constexpr Duration unclaimed_bundle_life = 1min;
 
 }  // namespace
@@ -30,14 +30,12 @@ Dispatcher::Dispatcher(Machine& machine, const Order& order, const std::string& 
       folder_(machine, order.life, BundleFolder::Owner::dispatcher),
       plan_(
           identity, [] { return security::random_hex(8); }, order.attempt > 1, now()),
+      tree_(machine.self.name),
+      links_(machine, address_of_, std::bind_front(&Dispatcher::hear, this)),
       advancer_(machine.loop, [this] { advance(); }),
       lifetime_(machine.loop) {}
 
 Dispatcher::~Dispatcher() {
-  *over_ = true;
-  for (const auto& [name, link] : links_) {
-    if (link.connection) link.connection->interrupt();
-  }
   machine_.janitor.post([folder = folder_] { folder.remove(); });
 }
 
@@ -51,61 +49,48 @@ void Dispatcher::follow(const Order& order, const Checkpoint& committed) {
 }
 
 void Dispatcher::follow(const Crew& crew) {
+  if (std::exchange(crew_, crew) == crew) return;
   plan_.set_crew(crew);
-  std::erase_if(links_, [&](const auto& entry) {
-    const auto member = crew.boots.find(entry.first);
-    if (member != crew.boots.end() && member->second == entry.second.boot) return false;
-    if (entry.second.connection) entry.second.connection->interrupt();
-    return true;
-  });
-  for (const auto& [name, boot] : crew.boots) {
-    if (const auto [link, is_new] = links_.try_emplace(name, Link{boot}); is_new) dial(name, link->second);
-  }
-  advancer_.request();
+  tree_.set_crew(crew);
+  send_seats();
+  request_advance();
 }
 
 unsigned Dispatcher::report_ticks() const {
-  return static_cast<unsigned>(1 + links_.size() / reports_a_tick);
+  return static_cast<unsigned>(1 + crew_.boots.size() / reports_a_tick);
 }
 
-void Dispatcher::dial(const std::string& name, Link& link) {
-  link.is_dialling = true;
-  const Json request{{"job", order_.submission.id},
-                     {"life", order_.life},
-                     {"boot", link.boot},
-                     {"attempt", order_.attempt},
-                     {"address", machine_.self.address}};
-  const auto heard = lifetime_.bind(std::bind_front(&Dispatcher::hear, this, name, link.boot));
-  const auto ended = lifetime_.bind([this, name](const std::shared_ptr<Connection>& connection) {
-    const auto found = links_.find(name);
-    if (found == links_.end() || (found->second.connection && found->second.connection != connection)) return;
-    found->second.is_dialling = false;
-    found->second.dial_in_ticks = std::exchange(found->second.connection, nullptr) ? 0 : redial_ticks;
-  });
-  in_background([tls = machine_.tls, address = address_of_(name), request, heard, ended, over = over_] {
-    std::shared_ptr<Connection> connection;
-    try {
-      connection = std::make_shared<Connection>(tls, address);
-      connection->call("crew", request);
-      connection->stream(
-          [&](const Json& report) { *over ? connection->interrupt() : heard(connection, report); });
-    } catch (const std::exception&) {
-      // It is dialled again for as long as it is in the crew.
-      return ended(connection);
-    }
-    ended(connection);
-  });
-}
-
-void Dispatcher::hear(const std::string& name, const std::string& boot,
-                      const std::shared_ptr<Connection>& connection, const Json& report) {
-  const auto found = links_.find(name);
-  if (found == links_.end() || found->second.boot != boot) return connection->interrupt();
-  Link& link = found->second;
-  link.quiet_ticks = 0;
+void Dispatcher::hear(const Json& report) {
+  const std::string name = report.at("machine");
+  if (!tree_.hear(name, report.at("serial"))) return;
   plan_.hear(name, report, now());
-  if (std::exchange(link.connection, connection) != connection) plan_.repeat_orders(name);
-  advancer_.request(static_cast<std::int64_t>(links_.size()) * planning_time_a_machine);
+  if (report.contains("is_first")) {
+    plan_.repeat_orders(name);
+    tree_.repeat_seats(name);
+    send_seats();
+  }
+  if (!report.contains("is_routine")) request_advance();
+}
+
+void Dispatcher::send_seats() {
+  for (const auto& [foreman, seats] : tree_.take_seats()) {
+    const Json call{{"job", order_.submission.id},
+                    {"life", order_.life},
+                    {"attempt", order_.attempt},
+                    {"address", machine_.self.address}};
+    foreman.empty() ? links_.follow(seats, call) : links_.post(foreman, {{"seats", seats}, {"call", call}});
+  }
+}
+
+void Dispatcher::send_orders() {
+  std::map<std::string, Json> messages;
+  for (const auto& [name, orders] : plan_.take_orders()) {
+    const std::string& foreman = tree_.foreman_of(name);
+    Json& message = foreman.empty() ? messages[name] : messages[foreman]["for"][name];
+    message["orders"] = orders;
+    message["report_ticks"] = report_ticks();
+  }
+  for (const auto& [name, message] : messages) links_.post(name, message);
 }
 
 void Dispatcher::take_requests(const Json& message, const fs::path& folder) {
@@ -115,7 +100,7 @@ void Dispatcher::take_requests(const Json& message, const fs::path& folder) {
         if (token != order_.token) return;
         if (!error.empty()) return fail(error);
         plan_.want(requests);
-        advancer_.request();
+        request_advance();
       });
   intake_.post([bundles = folder_, offered = message.at("requests").get<std::vector<launch::GroupRequest>>(),
                 folder, then] {
@@ -139,14 +124,16 @@ void Dispatcher::fail(const std::string& why) {
   if (Attempt* const trunk = trunk_()) trunk->complain({Trouble::ungrouped, why});
 }
 
+void Dispatcher::request_advance() { advancer_.request(std::max(rests_until_ - now(), Duration())); }
+
 void Dispatcher::advance() {
-  plan_.advance(now());
+  const Instant began = now();
+  plan_.advance(began);
+  rests_until_ = now() + std::min<Duration>(rest_after_planning * (now() - began), tick_period);
   if (!plan_.failure().empty()) return fail(plan_.failure());
-  for (const auto& [name, orders] : plan_.take_orders()) {
-    if (const std::shared_ptr<Connection>& connection = links_.at(name).connection)
-      connection->post(encode_frame({{"orders", orders}, {"report_ticks", report_ticks()}}));
-  }
-  for (const GroupPlan::Finished& finished : plan_.take_finished()) fetch(finished);
+  send_orders();
+  std::ranges::move(plan_.take_finished(), std::back_inserter(unfetched_));
+  fetch_results();
   Attempt* const trunk = trunk_();
   if (trunk == nullptr) return;
   for (const GroupPlan::Answer& answer : plan_.take_answers()) {
@@ -156,14 +143,23 @@ void Dispatcher::advance() {
   }
 }
 
-void Dispatcher::fetch(const GroupPlan::Finished& finished) {
-  const auto then = lifetime_.bind([this, id = finished.id](bool fetched) {
+void Dispatcher::fetch_results() { unfetched_.remove_if(std::bind_front(&Dispatcher::fetch, this)); }
+
+bool Dispatcher::fetch(const GroupPlan::Finished& finished) {
+  const std::string foreman =
+      crew_.boots.contains(finished.machine) ? tree_.foreman_of(finished.machine) : "";
+  const std::string source = foreman.empty() ? finished.machine : foreman;
+  if (!sources_.insert(source).second) return false;
+  const auto then = lifetime_.bind([this, id = finished.id, source](bool fetched) {
     plan_.note_fetched(id, fetched, now());
-    advancer_.request();
+    sources_.erase(source);
+    fetch_results();
+    request_advance();
   });
-  in_background([folder = folder_, finished, address = address_of_(finished.machine), then] {
+  in_background([folder = folder_, finished, address = address_of_(finished.machine),
+                 relay = address_of_(foreman), then] {
     try {
-      (void)folder.obtain(finished.result, address);
+      (void)folder.obtain(finished.result, address, relay);
       then(true);
     } catch (const std::exception& error) {
       log_line(fmt::format("a group runs again, since {} did not give its result: {}", finished.machine,
@@ -171,24 +167,20 @@ void Dispatcher::fetch(const GroupPlan::Finished& finished) {
       then(false);
     }
   });
+  return true;
 }
 
 void Dispatcher::tick() {
-  for (auto& [name, link] : links_) {
-    if (++link.quiet_ticks > link_patience_ticks + 2 * report_ticks()) {
-      link.quiet_ticks = 0;
-      plan_.lose(name);
-      if (link.connection) link.connection->interrupt();
-    }
-    if (!link.is_dialling && link.dial_in_ticks-- == 0) dial(name, link);
-  }
+  for (const std::string& name : tree_.tick(link_patience_ticks + 4 * report_ticks())) plan_.lose(name);
+  send_seats();
+  links_.tick();
   if (++ticks_ % sweep_ticks == 0) {
     intake_.post([folder = folder_, hashes = plan_.hashes_in_use(),
                   as_of = fs::file_time_type::clock::now() - unclaimed_bundle_life] {
       folder.keep_only(hashes, as_of);
     });
   }
-  advancer_.request();
+  request_advance();
 }
 
 Tally Dispatcher::unreported() const {

@@ -2,9 +2,11 @@
 // outlasts the trunk's attempts on this machine. For the loop's thread only.
 #pragma once
 
+#include <list>
+
 #include "keeper/groups/bundle_folder.hpp"
+#include "keeper/groups/crew_links.hpp"
 #include "keeper/groups/group_plan.hpp"
-#include "keeper/node/attempt.hpp"
 
 namespace troth::keeper {
 
@@ -31,19 +33,14 @@ class Dispatcher {
   void add_to(Share& share) const;
 
  private:
-  struct Link {
-    std::string boot;
-    std::shared_ptr<Connection> connection;
-    bool is_dialling = false;  // or open
-    unsigned quiet_ticks = 0;
-    unsigned dial_in_ticks = 0;
-  };
-
-  void dial(const std::string& name, Link& link);
-  void hear(const std::string& name, const std::string& boot, const std::shared_ptr<Connection>& connection,
-            const Json& report);
+  void hear(const Json& report);
+  void send_seats();
+  void send_orders();
+  void request_advance();
   void advance();
-  void fetch(const GroupPlan::Finished& finished);
+  void fetch_results();
+  // Returns false if it must wait for another from the same source.
+  [[nodiscard]] bool fetch(const GroupPlan::Finished& finished);
   void fail(const std::string& why);
   [[nodiscard]] Tally unreported() const;
   [[nodiscard]] unsigned report_ticks() const;
@@ -55,14 +52,18 @@ class Dispatcher {
   const std::function<Attempt*()> trunk_;
   const BundleFolder folder_;
   GroupPlan plan_;
-  std::map<std::string, Link> links_;
+  Crew crew_;
+  CrewTree tree_;
+  CrewLinks links_;
+  std::list<GroupPlan::Finished> unfetched_;
+  std::set<std::string> sources_;  // machines from which a result is on its way
   Checkpoint committed_;
   Tally reported_;         // under the trunk's present attempt, or before it
   Tally reported_before_;  // under earlier ones
   unsigned ticks_ = 0;
+  Instant rests_until_;
   Deferred advancer_;
   SerialQueue intake_;
-  std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
   Lifetime lifetime_;
 };
 

@@ -58,18 +58,19 @@ Hand::Hand(Machine& machine, Order job, Surroundings around)
       job_(std::move(job)),
       around_(std::move(around)),
       folder_(machine, job_.life, BundleFolder::Owner::hand),
-      reporter_(machine.loop, [this] { send_report(); }),
+      uplink_(machine, around_.address_of),
+      reporter_(machine.loop, [this] { send_report(false); }),
       lifetime_(machine.loop) {
   const auto then = lifetime_.bind([this](const std::vector<GroupOrder>& orders) {
     for (const GroupOrder& order : orders) orders_[order.id] = order;
     has_read_disk_ = true;
     reporter_.request();
   });
+  machine.janitor.post([folder = folder_] { folder.create(); });
   machine.janitor.post([&machine, job = job_, then] { then(orders_on_disk(machine, job)); });
 }
 
 Hand::~Hand() {
-  if (dispatcher_) dispatcher_->interrupt();
   machine_.janitor.post([folder = folder_] { folder.remove(); });
 }
 
@@ -78,17 +79,14 @@ void Hand::remove_checkpoints(Machine& machine, const std::string& job) {
 }
 
 bool Hand::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {
-  if (request.at("attempt") < dispatcher_attempt_) return false;
-  if (const auto last = std::exchange(dispatcher_, dispatcher)) last->interrupt();
-  dispatcher_attempt_ = request.at("attempt");
-  dispatcher_address_ = request.at("address");
+  if (!uplink_.admit(dispatcher, request)) return false;
   has_told_orders_ = false;
   reporter_.request();
   return true;
 }
 
 void Hand::hear(const std::shared_ptr<Connection>& dispatcher, const Json& message) {
-  if (dispatcher != dispatcher_) return;
+  if (!uplink_.hear(dispatcher, message)) return;
   report_ticks_ = message.at("report_ticks");
   follow(message.at("orders"));
 }
@@ -165,11 +163,12 @@ void Hand::prepare(const GroupOrder& order) {
                      {"checkpoint", restore},
                      {"address", machine_.self.address}};
   const auto fetch = [&machine = machine_, folder = folder_, bundles = order.bundles,
-                      from = dispatcher_address_, request, parts, sources, then] {
+                      from = uplink_.dispatcher(), relay = uplink_.foreman(), request, parts, sources, then] {
     Names paths;
     try {
       for (const Bundle& bundle : bundles)
-        paths.insert(paths.end(), {folder.obtain(bundle.tasks, from), folder.obtain(bundle.values, from)});
+        paths.insert(paths.end(),
+                     {folder.obtain(bundle.tasks, from, relay), folder.obtain(bundle.values, from, relay)});
       fetch_group_parts(machine, request, parts, sources);
       then(paths, std::string());
     } catch (const std::exception& error) {
@@ -200,8 +199,10 @@ void Hand::begin(const Names& bundles) {
               .holders = std::move(latest.holders),
               .whereabouts = std::move(latest.whereabouts),
               .restore = group.signal.committed,
+              .job_width = static_cast<std::uint32_t>(around_.crew_size() / group.machines.size()),
               .bundles = bundles,
-              .bytes_taken = around_.trunk_bytes()};
+              .bytes_taken = around_.trunk_bytes(),
+              .relay = uplink_.foreman()};
   order.submission.id = store_of(group.id);
   const Action report = [this] { reporter_.request(); };
   const Action on_share = [this] {
@@ -254,7 +255,8 @@ void Hand::end_attempt() {
 }
 
 void Hand::tick() {
-  if (++ticks_ % report_ticks_ == 0) reporter_.request();
+  if (++ticks_ % report_ticks_ == 0) send_report(true);
+  uplink_.tick();
   if (!attempt_) return;
   attempt_->tick();
   // Its budget was what the trunk had left when it began.
@@ -264,8 +266,8 @@ void Hand::tick() {
     share_.verdict = {Trouble::unfit, "the rest of the job needs this machine's memory"};
 }
 
-void Hand::send_report() {
-  if (!dispatcher_ || !has_read_disk_) return;
+void Hand::send_report(bool is_routine) {
+  if (!has_read_disk_) return;
   HandReport report{.workers = std::min(machine_.self.cores, machine_.self.nodes * machine_.self.workers),
                     .failure_domain = machine_.self.failure_domain,
                     .share = share_};
@@ -276,10 +278,11 @@ void Hand::send_report() {
     if (share_.verdict.trouble != Trouble::none) report.share.verdict = share_.verdict;
     report.tally = attempt_->tally();
   }
-  if (!std::exchange(has_told_orders_, true)) {
+  const bool is_first = !std::exchange(has_told_orders_, true);
+  if (is_first) {
     for (const auto& [id, order] : orders_) report.orders.push_back(order);
   }
-  dispatcher_->post(encode_frame(report));
+  uplink_.send(report, is_first, is_routine);
 }
 
 }  // namespace troth::keeper

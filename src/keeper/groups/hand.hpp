@@ -3,8 +3,7 @@
 #pragma once
 
 #include "keeper/groups/bundle_folder.hpp"
-#include "keeper/groups/group_records.hpp"
-#include "keeper/node/attempt.hpp"
+#include "keeper/groups/crew_uplink.hpp"
 
 namespace troth::keeper {
 
@@ -14,6 +13,7 @@ class Hand {
     Attempt::Addresses address_of;
     std::function<std::uint64_t()> trunk_bytes;  // of this machine's budget that the trunk uses
     std::function<Order()> latest;               // the trunk's, which says where the program and inputs are
+    std::function<std::size_t()> crew_size;
     Action on_share;
   };
 
@@ -26,7 +26,7 @@ class Hand {
   Hand(Hand&&) = delete;
   Hand& operator=(Hand&&) = delete;
 
-  // Returns false for the dispatcher of an earlier attempt than the last.
+  // These two are as for a CrewUplink.
   [[nodiscard]] bool admit(const std::shared_ptr<Connection>& dispatcher, const Json& request);
   void hear(const std::shared_ptr<Connection>& dispatcher, const Json& message);
   void tick();
@@ -47,15 +47,13 @@ class Hand {
   void pass_on_order();
   void take_result(const Json& message, const fs::path& folder);
   void end_attempt();
-  void send_report();
+  void send_report(bool is_routine);
 
   Machine& machine_;
   const Order job_;
   const Surroundings around_;
   const BundleFolder folder_;
-  std::shared_ptr<Connection> dispatcher_;
-  std::string dispatcher_address_;
-  std::uint32_t dispatcher_attempt_ = 0;
+  CrewUplink uplink_;
   bool has_read_disk_ = false;
   bool has_told_orders_ = false;
   std::map<std::string, GroupOrder> orders_;  // by id

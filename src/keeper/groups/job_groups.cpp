@@ -60,8 +60,8 @@ void JobGroups::on_requests(const Json& message, const fs::path& folder) {
 bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {
   const Order now = order();
   const std::optional<Crew> machines = crew(now);
-  if (request.at("life") != now.life || request.at("boot") != machine_.self.boot || !now.is_trunk ||
-      !machines || !machines->boots.contains(machine_.self.name))
+  if (request.at("life") != now.life || request.at("seat").at("boot") != machine_.self.boot ||
+      !now.is_trunk || !machines || !machines->boots.contains(machine_.self.name))
     return false;
   life_ = now.life;
   if (!hand_) {
@@ -71,8 +71,9 @@ bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json&
       if (!latest.machines.empty()) latest.holders.push_back(latest.machines.front());
       return latest;
     };
-    hand_ = std::make_unique<Hand>(machine_, now,
-                                   Hand::Surroundings{addresses(), trunk_bytes, holders, on_share_});
+    const auto crew_size = [this] { return crew(order()).value_or(Crew()).boots.size(); };
+    hand_ = std::make_unique<Hand>(
+        machine_, now, Hand::Surroundings{addresses(), trunk_bytes, holders, crew_size, on_share_});
   }
   return hand_->admit(dispatcher, request);
 }
