@@ -62,16 +62,22 @@ void Placement::ask(Bid& bid, const Fleet& fleet, const SharedNames& usual, Inst
       count >= bid.least ? !bid.has_run || bid.least > 1 : now < ran_out_at_ + longest_idle_claim;
 }
 
-Placement::Choice Placement::choose(const Fleet& fleet, const Names& granted) {
+Placement::Choice Placement::choose(const Fleet& fleet, Names granted) {
   aside_ = false;
+  // A job's first machines have its root, its dispatcher and the top of each of its trees.
+  std::ranges::stable_partition(granted,
+                                [&](const std::string& name) { return !standing_of(name, fleet).relays; });
   Choice choice{choose_machines(previous_, granted, granted.size())};
   choice.from_root = granted.size() < machines_needed(fleet);
   if (stay_ == 0 && faults_.has_suspects() && needs_retiring(fleet))
     stay_ = std::exchange(next_stay_, 2 * next_stay_);
   choice.working = static_cast<std::uint32_t>(choice.machines.size());
-  if (choice.working > 1 || !needs_spare_) return choice;
-  if (const std::string spare = spare_for(choice.machines.front(), fleet); !spare.empty())
+  if (!needs_spare_) return choice;
+  if (choice.working > 1) {
+    std::ranges::move(spares_apart(choice.machines, fleet), std::back_inserter(choice.machines));
+  } else if (const std::string spare = spare_for(choice.machines.front(), fleet); !spare.empty()) {
     choice.machines.push_back(spare);
+  }
   return choice;
 }
 
@@ -175,6 +181,22 @@ std::string Placement::spare_for(const std::string& machine, const Fleet& fleet)
     if (best == nullptr || cost(other) < cost(*best)) best = &other;
   }
   return best == nullptr ? "" : best->name;
+}
+
+Names Placement::spares_apart(const Names& machines, const Fleet& fleet) const {
+  const auto is_near = [&, &label =
+                               standing_of(machines.front(), fleet).failure_domain](const std::string& name) {
+    return standing_of(name, fleet).failure_domain == label;
+  };
+  if (!std::ranges::all_of(machines, is_near)) return {};
+  const Names apart =
+      without(spare_order(machines.front(), locations_of(fleet)), [&](const std::string& name) {
+        const Standing& other = standing_of(name, fleet);
+        return is_near(name) || !other.up || other.retiring || other.benched || unfit_.contains(name);
+      });
+  // Each takes the copies of two machines, or of up to four. More would hold up every commit.
+  return 4 * apart.size() < machines.size() ? Names()
+                                            : choose_machines(previous_, apart, (machines.size() + 1) / 2);
 }
 
 std::string Placement::describe_wait(const Fleet& fleet, const Names& acceptable) const {

@@ -20,6 +20,7 @@ struct Standing {
   Instant down_since = Instant::max();
   std::uint64_t memory_bytes = 0;
   std::string failure_domain;
+  bool relays = false;  // it coordinates a large cluster, or passes on the news of one
 };
 // Every machine of the cluster, in NaturalOrder.
 using Fleet = std::vector<Standing>;
@@ -50,7 +51,7 @@ class Placement {
     std::uint32_t working = 0;
     bool from_root = false;  // its checkpoint did not fit on so few, but the job itself may
   };
-  [[nodiscard]] Choice choose(const Fleet& fleet, const Names& granted);
+  [[nodiscard]] Choice choose(const Fleet& fleet, Names granted);
   // Fills in the machines of a job that is between attempts.
   void claim(Bid& bid) const;
   // It claims nothing until it next chooses.
@@ -105,6 +106,8 @@ class Placement {
   [[nodiscard]] bool may_return(const Standing& machine) const;
   [[nodiscard]] Names acceptable(const Fleet& fleet) const;
   [[nodiscard]] std::string spare_for(const std::string& machine, const Fleet& fleet) const;
+  // None, unless one failure domain has all of `machines`.
+  [[nodiscard]] Names spares_apart(const Names& machines, const Fleet& fleet) const;
   // Those that are away count if they may well return.
   [[nodiscard]] std::size_t machines_possible(const Fleet& fleet) const;
   [[nodiscard]] std::size_t machines_needed(const Fleet& fleet) const;
@@ -112,7 +115,7 @@ class Placement {
   std::size_t least_;
   bool has_range_;
   std::uint32_t most_;
-  bool needs_spare_;  // for checkpoint copies, when it runs on one machine
+  bool needs_spare_;  // for checkpoint copies, when it runs on one machine or in one failure domain
   Instant submitted_at_;
   Names previous_;
   std::size_t previous_working_ = 0;

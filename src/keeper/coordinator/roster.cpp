@@ -409,11 +409,13 @@ Names Roster::up(bool including_benched) const {
 
 Fleet Roster::fleet() const {
   Fleet fleet;
+  const bool is_large = allowance() > 0ms;
   const Instant present = now();
   for (const auto& [name, entry] : entries_)
     fleet.push_back({name, entry.state == "up" && !entry.has_notice(), entry.bench.holds(present),
                      retiring_.contains(name), entry.down_since, entry.report.member.memory_bytes,
-                     entry.report.member.failure_domain});
+                     entry.report.member.failure_domain,
+                     is_large && (name == machine_.self.name || entry.report.parent == machine_.self.name)});
   return fleet;
 }
 

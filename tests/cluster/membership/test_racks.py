@@ -70,6 +70,16 @@ class RackTest(RackLab):
         self.lose_rack_of("m0", signal.SIGKILL)
         self.assert_resumes(*jobs)
 
+    def test_a_job_that_runs_in_one_rack_has_a_copy_of_its_checkpoint_in_another(self) -> None:
+        self.up(4, "--failure-domains", 2)
+        for _ in range(2):
+            self.await_checkpoint(self.submit_held(options=("--machines", 1)))
+        job = self.submit_held(options=("--machines", 2))
+        self.await_checkpoint(job)
+        parts = f"checkpoints/{job}/parts/*"
+        labels = {label for name, label in self.labels().items() if any(self.folder(name).glob(parts))}
+        self.assertEqual(len(labels), 2, "one rack has every copy")
+
     def test_copies_move_apart_when_labels_put_them_together(self) -> None:
         self.up(4)
         report = self.wait(self.submit("--say", "kept"))
