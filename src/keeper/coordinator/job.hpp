@@ -139,6 +139,10 @@ class Job {
   bool crew_follows(const Grant& grant);
   // Returns those on which the trunk is to start.
   Names seat_crew(const Names& machines);
+  // One machine's fault is about to stop the attempt on all.
+  void note_wasted_start();
+  // Gives a narrow trunk another machine for its copies, with no restart. Returns false if it cannot.
+  bool changes_spare();
   [[nodiscard]] std::optional<Demand> demand_of_crew() const;
   void ungroup(const std::string& why);
   void enter_in_history(const Order& order);

@@ -70,6 +70,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.machines = std::move(choice.machines);
   order.working = choice.working;
   order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists());
+  if (crew_.exists()) order.job_width = static_cast<std::uint32_t>(crew_.record()->boots.size());
   for (const std::string& name : order.machines)
     order.boots.push_back(leadership_.roster.find(name)->report.member.boot);
   for (const Copy& copy : record_.copies) {
@@ -132,7 +133,7 @@ bool Job::handle_trouble() {
 
   std::vector<Finding> findings = run.findings();
   const std::string lost = run.lost_machine();
-  if (findings.empty() && lost.empty()) return false;
+  if (findings.empty() && (lost.empty() || changes_spare())) return false;
   handle(std::move(findings), lost);
   return true;
 }
@@ -183,6 +184,7 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       ++record_.narrowings;
       return stop(decision.reason, true);
     case Step::restart:
+      if (!lost.empty() || !decision.sits_out.empty()) note_wasted_start();
       break;
   }
   stop(decision.reason);
@@ -348,7 +350,8 @@ void Job::settle_checkpoint() {
     // Only at the first failure does a new attempt lose little.
     if (!std::exchange(current_->failed_to_save, true) && tally.uncopied_epoch == tally.failed_epoch &&
         order.machines.size() > order.working &&
-        placement_.replace_spare(order.machines.front(), order.machines.back(), leadership_.roster.fleet()))
+        placement_.replace_spare(order.machines.front(), order.machines.back(), leadership_.roster.fleet()) &&
+        !changes_spare())
       return stop(order.machines.back() + " takes no copy of a checkpoint");
     current_->signal.abandoned_epoch = current_->settled_epoch = tally.failed_epoch;
     publish(signal_prefix, current_->signal);
@@ -372,6 +375,7 @@ void Job::settle_checkpoint() {
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   spoilt_moves_ = 0;
+  crew_.note_commit();
   ++record_.checkpoints;
 
   save([this, checkpoint = record_.checkpoint] {

@@ -30,8 +30,18 @@ class JobCrew {
   // Lets go of those that are lost, and of those that leave once their groups have moved.
   void review(const Look& look, Instant now);
 
-  // `tally` is of the trunk's attempt, and `budget` of its first machine. Returns whether a crew is now due.
-  bool watch_trunk(const Tally& tally, std::uint64_t budget, Instant now);
+  struct Trunk {
+    std::size_t machines = 1;
+    std::uint64_t budget = 0;  // of its first
+    double work_seconds = 0;   // since its root
+  };
+  // `tally` is of the trunk's attempt. Returns whether that is to start again from its root on one machine,
+  // since a final cut and a part from each of so many would cost more.
+  [[nodiscard]] bool watch_trunk(const Trunk& trunk, const Tally& tally, Instant now);
+  // A fault has stopped the trunk on that many. Once too many machines have started in vain, it tries one,
+  // which is enough if it has groups.
+  void note_loss(std::size_t machines);
+  void note_commit() { wasted_starts_ = 0; }
   // For good: it did not fit on one machine.
   void widen_trunk();
 
@@ -39,6 +49,8 @@ class JobCrew {
   std::optional<Crew> crew_;
   std::map<std::string, Instant> leaving_since_;
   bool is_narrow_ = false;
+  bool has_replayed_ = false;
+  std::size_t wasted_starts_ = 0;          // of machines, since the last commit
   Instant misfit_since_ = Instant::max();  // the trunk has been the wrong width
   Duration patience_ = std::chrono::seconds(1);
 };

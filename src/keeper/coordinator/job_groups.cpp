@@ -33,9 +33,18 @@ Names Job::own_machines() const {
 
 void Job::tend_crew() {
   if (current_ && current_->running_since && !current_->signal.finishing && !current_->signal.paused) {
-    const Roster::Entry* const root = leadership_.roster.find(current_->run.order().machines.front());
-    if (root != nullptr && crew_.watch_trunk(current_->tally, root->report.member.memory_bytes, now()))
+    const Order& order = current_->run.order();
+    const Roster::Entry* const root = leadership_.roster.find(order.machines.front());
+    if (!crew_.exists() && current_->tally.groups.out > 0)
       crew_.replace(current_->run.working(), crew_look());
+    if (root != nullptr && crew_.watch_trunk({order.working, root->report.member.memory_bytes,
+                                              current_->progress.total().work_seconds},
+                                             current_->tally, now())) {
+      record_.checkpoint = {};
+      record_.checkpoint_seconds = 0;
+      publish_crew();
+      stop(stopped_to_narrow, true);
+    }
   }
   // Reports come at each start of a group, and only a machine that is leaving need be looked at for those.
   if (std::exchange(crew_version_, leadership_.roster.version()) != crew_version_ || crew_.is_vacating() ||
@@ -90,11 +99,33 @@ Names Job::seat_crew(const Names& machines) {
   }
   crew_.replace(machines, crew_look());
   publish_crew();
-  Names holders = checkpointed_on_;
+  // With no checkpoint it stays where its dispatcher is.
+  Names holders = record_.checkpoint.attempt > 0 ? checkpointed_on_ : latest_;
   std::erase_if(holders, [&](const std::string& name) {
     return !std::ranges::binary_search(machines, name, NaturalOrder());
   });
   return {holders.empty() ? machines.front() : holders.front()};
+}
+
+void Job::note_wasted_start() {
+  // What many machines have saved is gathered only if there are groups to wait for.
+  if (allows_groups() &&
+      (crew_.exists() || record_.checkpoint.attempt == 0 || record_.checkpoint_working == 1))
+    crew_.note_loss(current_->run.order().working);
+}
+
+bool Job::changes_spare() {
+  Run& run = current_->run;
+  if (!crew_.exists() || run.order().working != 1 || run.has_lost(0) || current_->identity.empty())
+    return false;
+  const Names machines = placement_.choose(leadership_.roster.fleet(), run.working()).machines;
+  if (machines.size() != 2) return false;
+  log_line(fmt::format("job {}: {} takes its copies in place of {}", record_.submission.id, machines.back(),
+                       run.order().machines.back()));
+  run.replace_spare(leadership_.roster.find(machines.back())->report.member);
+  latest_ = machines;
+  publish(order_prefix, run.order());
+  return true;
 }
 
 std::optional<Demand> Job::demand_of_crew() const {

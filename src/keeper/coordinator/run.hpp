@@ -14,6 +14,10 @@ class Run {
   [[nodiscard]] Names working() const {
     return {order_.machines.begin(), order_.machines.begin() + order_.working};
   }
+  void replace_spare(const Member& spare) {
+    order_.machines.back() = spare.name;
+    order_.boots.back() = spare.boot;
+  }
 
   // Null if the machine is down or has restarted, or has not yet heard of the attempt.
   [[nodiscard]] const Share* share_of(std::size_t position) const;

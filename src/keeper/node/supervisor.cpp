@@ -72,6 +72,9 @@ void Supervisor::follow(const std::string& id) {
     if (job.share) retire(id, order->at("restore"));
     if (job.salvaging) return;
     begin(job, *order);
+  } else if (const Json& boots = order->at("boots");
+             !boots.empty() && boots.back() != job.last_boot && !job.salvaging) {
+    follow_spare(job, *order);
   }
   if (job.share && stakes_.insert(id).second) reporter_.request();
   if (!stakes_.contains(id)) return;
@@ -111,6 +114,7 @@ void Supervisor::retire(const std::string& id, const Checkpoint& restore) {
 
 void Supervisor::begin(Job& job, Order order) {
   job.token = order.token;
+  job.last_boot = order.boots.empty() ? "" : order.boots.back();
   job.blobs = {order.submission.program.hash};
   for (const auto& [name, blob] : order.submission.inputs) job.blobs.insert(blob.hash);
   const auto slot = std::ranges::find(order.boots, machine_.self.boot);
@@ -122,6 +126,16 @@ void Supervisor::begin(Job& job, Order order) {
       Attempt::Events{.on_share = [this] { reporter_.request(); },
                       .on_checkpoint = [this] { send_tallies(true); },
                       .on_groups = std::bind_front(&JobGroups::on_requests, job.groups.get())});
+}
+
+// Within an attempt, only the spare of a lone machine changes.
+void Supervisor::follow_spare(Job& job, Order order) {
+  if (order.boots.front() != machine_.self.boot) {
+    if (std::exchange(job.share, nullptr)) reporter_.request();
+    return begin(job, std::move(order));
+  }
+  job.last_boot = order.boots.back();
+  job.share->use_partners({tree_.presence_of(order.machines.back()).address});
 }
 
 void Supervisor::report_notice(Duration grace) {

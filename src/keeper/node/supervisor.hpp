@@ -22,7 +22,8 @@ class Supervisor {
  private:
   struct Job {
     std::string token;
-    std::string identity;  // of the nodes that it last started here
+    std::string identity;   // of the nodes that it last started here
+    std::string last_boot;  // in its order
     std::set<std::string> blobs;
     std::unique_ptr<Attempt> share;
     std::unique_ptr<Attempt> salvaging;  // the last share, which the next must wait for
@@ -33,6 +34,7 @@ class Supervisor {
   void note_committed(const std::string& id, const Checkpoint& checkpoint);
   void retire(const std::string& id, const Checkpoint& restore);
   void begin(Job& job, Order order);
+  void follow_spare(Job& job, Order order);
   void send_report();
   void send_tallies(bool urgent);
   void scrub();
