@@ -16,6 +16,7 @@ using catalog::Status;
 namespace {
 
 constexpr Timeout hasty_timeout = 500ms;
+constexpr Timeout longest_last_call = 1500ms;  // to a coordinator that has fallen silent
 constexpr Timeout first_hello_timeout = 2 * usual_timeout;
 // A member that spends long on one silent peer is given up by a coordinator that is elected meanwhile.
 constexpr Timeout later_hello_timeout = 2s;
@@ -271,8 +272,11 @@ void Election::seek(bool current) {
   bool asked_witnesses = true;
   if (leader_.term > 0 && leader_.boot != machine_.self.boot && !overthrow_) {
     // Silence was already judged by a link that knows the load. Without that, be patient.
-    const Timeout timeout = (silent_term_ == leader_.term ? hasty_timeout : usual_timeout) + allowance_;
-    answer = attach(leader_.address, timeout, leader_.boot);
+    const bool fell_silent = silent_term_ == leader_.term;
+    const Timeout timeout = (fell_silent ? hasty_timeout : usual_timeout) + allowance_;
+    // Only its own children call it then, however large the cluster is, and their way there is open.
+    answer =
+        attach(leader_.address, fell_silent ? std::min(timeout, longest_last_call) : timeout, leader_.boot);
     if (answer == Answer::followed || has_leader_hint()) return;
     // Of a crowd, most need only wait for the election. Witnesses are for when none seems to be coming.
     const bool overdue = current && now() > lost_at_ + outsiders_delay;

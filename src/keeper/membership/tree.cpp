@@ -488,10 +488,7 @@ void Tree::tick() {
     drop_child(child);
   }
   cut_off_ticks_ = rooted() ? 0 : cut_off_ticks_ + 1;
-  // To leave a relay costs little, but to leave the coordinator may restart every job.
-  const auto extra_ticks =
-      is_remote() ? spare_ticks(allowance()) : static_cast<unsigned>(allowance() / 2 / tick_period);
-  if (parent_ && parent_->silence.tick(extra_ticks)) parent_->loss = Loss::silent;
+  if (parent_ && parent_->silence.tick(spare_ticks(allowance()))) parent_->loss = Loss::silent;
   const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
   send_news(++ticks_ % (1 + pulse_.attempts / jobs_for_each_further_tick) == 0);
