@@ -27,6 +27,8 @@ if(TROTH_PEERS)
   troth_peer(starpu_hlu starpu_hlu starpumpi-1.3 ompi-c libtcmalloc_minimal)
 endif()
 
-add_executable(couriers scale/couriers.cpp)
-target_link_libraries(couriers PRIVATE troth::troth)
-set_target_properties(couriers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin) # beside the other jobs
+foreach(program IN ITEMS couriers speeds)
+  add_executable(${program} scale/${program}.cpp)
+  target_link_libraries(${program} PRIVATE hmatrix troth::troth)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin) # beside the other jobs
+endforeach()

@@ -5,12 +5,13 @@
 A step is one of these, and a job's may end in `@N` to run on N machines, or `@NxJ` for J such jobs at once:
     empty                the smallest job
     hot                  troth-bench hot
+    speeds               measures the machines, so that later `hlu` records in that file have an `efficiency`
     hlu:UNKNOWNS:K       K systems, checked against references.json
     couriers:N:STEPS     a long job that takes almost no CPU, and checks itself
     commands             times each `troth` command
 For later steps, `label=TEXT` names the records, `options=TEXT` goes to `troth submit`, and `limit=SECONDS`
 cancels a job that takes longer. With stand-in machines, `kill=N` kills N of them after a job's first checkpoint,
-and `pause=N` stops N for 15 seconds.
+and `pause=N` stops N for 15 seconds. The exit status is 1 if a job was not done, or its digest was wrong.
 """
 
 import contextlib
@@ -27,8 +28,10 @@ from typing import Any
 REFERENCES = json.loads(pathlib.Path(__file__).with_name("references.json").read_text())
 KEPT = (
     "state error result seconds start_seconds machines cores attempts checkpoints tasks tasks_rerun "
-    "restored_tasks cpu_seconds work_seconds peak_bytes network_bytes stolen_tasks submitted_at history"
+    "restored_tasks cpu_seconds work_seconds peak_bytes network_bytes stolen_tasks submitted_at history "
+    "groups course"
 ).split()
+SAMPLE_SECONDS = 4
 
 
 class Campaign:
@@ -37,6 +40,7 @@ class Campaign:
         self.cluster = cluster
         self.records = pathlib.Path(records)
         self.settings = {"label": "", "limit": "120", "options": "", "kill": "0", "pause": "0"}
+        self.all_right = True
 
     def troth(self, command: str, *arguments: object) -> str:
         line = [str(self.programs / "troth"), command, "--dir", self.cluster, *map(str, arguments)]
@@ -52,8 +56,8 @@ class Campaign:
         kind, *sizes = name.split(":")
         if kind == "hlu":
             return [self.programs / "troth-hlu", "--unknowns", sizes[0], "--systems", sizes[1]]
-        if kind == "couriers":
-            return [self.programs / "couriers", *sizes]
+        if kind in ("couriers", "speeds"):
+            return [self.programs / kind, *sizes]
         return {"empty": [self.programs / "fib", 1], "hot": [self.programs / "troth-bench", "hot"]}[kind]
 
     def strike(self, job: str) -> None:
@@ -80,18 +84,33 @@ class Campaign:
                 os.kill(pid, signal.SIGCONT)
 
     def finish(self, job: str) -> Any:
-        output = self.troth("wait", job, "--json", "--timeout", self.settings["limit"])
-        if output:
-            return json.loads(output)
-        jobs = json.loads(self.troth("jobs", "--json"))
-        print("over the limit:", [each for each in jobs if each["id"] == job], flush=True)
-        self.troth("cancel", job)
-        return json.loads(self.troth("wait", job, "--json"))
+        """Its report, with a `course` of the seconds, the machines, and the groups that ran and were done."""
+        course = []
+        deadline = time.monotonic() + float(self.settings["limit"])
+        while not (output := self.troth("wait", job, "--json", "--timeout", SAMPLE_SECONDS)):
+            for each in json.loads(self.troth("jobs", "--json") or "[]"):
+                if each["id"] != job:
+                    continue
+                if groups := each.get("groups"):
+                    course.append([round(each["seconds"]), each.get("machines"), groups["running"], groups["done"]])
+                if time.monotonic() > deadline:
+                    print("over the limit:", each, flush=True)
+            if time.monotonic() > deadline:
+                self.troth("cancel", job)
+                output = self.troth("wait", job, "--json")
+                break
+        return {**json.loads(output), "course": course}
+
+    def measured_speed(self) -> float:
+        """Steps a second of all the machines together, at the best of the times that they were measured; or 0."""
+        lines = self.records.read_text().splitlines() if self.records.exists() else []
+        return max((float(json.loads(line).get("steps_a_second", 0)) for line in lines), default=0)
 
     def run_jobs(self, step: str) -> None:
         name, _, share = step.partition("@")
         machines, _, count = share.partition("x")
         options = self.settings["options"].split() + (["--machines", machines] if machines else [])
+        options += ["--no-checkpoints"] if name == "speeds" else []
         jobs = [self.troth("submit", *options, "--", *self.command_for(name)).strip() for _ in range(int(count or 1))]
         for job in jobs:
             self.strike(job)
@@ -99,6 +118,13 @@ class Campaign:
             fields = {key: report[key] for key in KEPT if key in report}
             if name in REFERENCES:
                 fields["right"] = report["result"] == REFERENCES[name]["digest"]
+                if fields["right"] and not machines and (speed := self.measured_speed()):
+                    fields["efficiency"] = round(REFERENCES[name]["steps"] / speed / report["seconds"], 3)
+            if name == "speeds" and report["state"] == "done":
+                speeds = sorted(json.loads(fields.pop("result")))
+                fields["steps_a_second"] = sum(speeds)
+                fields["deciles"] = [speeds[(len(speeds) - 1) * tenth // 10] for tenth in range(11)]
+            self.all_right &= report["state"] == "done" and fields.get("right", True)
             self.record(step, fields)
 
     def time_commands(self) -> None:
@@ -132,3 +158,4 @@ if __name__ == "__main__":
     campaign = Campaign(*sys.argv[1:4])
     for each_step in sys.argv[4:]:
         campaign.take(each_step)
+    sys.exit(0 if campaign.all_right else 1)
