@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "keeper/coordinator/job.hpp"
 
@@ -37,8 +38,9 @@ void Job::tend_crew() {
     const Roster::Entry* const root = leadership_.roster.find(order.machines.front());
     if (!crew_.exists() && current_->tally.groups.out > 0)
       crew_.replace(current_->run.working(), crew_look());
-    if (root != nullptr && crew_.watch_trunk({order.working, root->report.member.memory_bytes,
-                                              current_->progress.total().work_seconds},
+    // What it has told its user is not worth doing again, however cheap.
+    const double work_seconds = count_letters(true) > 0 ? HUGE_VAL : current_->progress.total().work_seconds;
+    if (root != nullptr && crew_.watch_trunk({order.working, root->report.member.memory_bytes, work_seconds},
                                              current_->tally, now())) {
       record_.checkpoint = {};
       record_.checkpoint_seconds = 0;

@@ -210,7 +210,8 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .restore = parts_for(layout, machine, *prepared_),
       .is_trunk = order.is_trunk,
       .job_width = order.job_width,
-      .bundles = order.bundles};
+      .bundles = order.bundles,
+      .carries_mail = true};
   common.erase("domain");
   common_ = to_text(common).substr(1);
 }

@@ -217,6 +217,7 @@ TEST(DomainProcess, ABusyNodeGetsEveryMessageOfABurst) {
   const Descriptor nodes_end(ends[1]);
   const int pid = spawn({.program = "/bin/sh",
                          .arguments = {"sh", "-c", "sleep 0.2; cat"},
+                         .directory = "/",
                          .descriptors = {nodes_end.get(), nodes_end.get(), STDERR_FILENO}});
   Loop loop;
   ProcessGroups groups;
