@@ -69,7 +69,7 @@ A job on 300 stand-ins never ended, with the old code or the new. The host gives
 
 On 32 cores, 1,000 need about 32,000 threads at a job's start, which is the host's limit. One run got through with 975, and kept them all at work until 4,000 systems were done.
 **The job then hung.** A keeper wrote to its nodes without waiting, and dropped what the socket did not take, which a few hundred results at once can fill. That was found by reading,
-and a test shows the loss. Such messages now wait their turn. A second run on 1,000 ran out of threads.
+and a test shows the loss. Such messages now wait their turn. A second run on 1,000 ran out of threads, so no job has yet ended on more than 128.
 
 ## The shelved work on stealing
 
