@@ -58,6 +58,7 @@ struct Attempt {
   std::string input_socket{};
   std::shared_ptr<Disk> envelopes{};  // see launch/mail.hpp
   std::string envelope_prefix{};
+  std::uint32_t job_width = 1;  // as in a Launch
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 

@@ -114,6 +114,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.bundles = std::make_shared<LocalDisk>(launch.result_dir, launch::spare_disk_bytes);
   attempt.envelopes = std::make_shared<LocalDisk>(launch.result_dir);
   attempt.envelope_prefix = launch.control_fd >= 0 ? launch::envelope_prefix : draft_prefix();
+  attempt.job_width = std::max(launch.job_width, 1U);
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
   if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;
