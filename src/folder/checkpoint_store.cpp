@@ -1,6 +1,7 @@
 #include "folder/checkpoint_store.hpp"
 
-#include "launch/launch.hpp"
+#include "base/limits.hpp"
+#include "launch/memory_room.hpp"
 
 #include <fmt/format.h>
 
@@ -315,6 +316,8 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
   const std::uint64_t wanted_bytes = total_bytes(lacking) + request.value("later_bytes", std::uint64_t{0});
   if (fs::space(files_of(job)).available < wanted_bytes + launch::spare_disk_bytes)
     throw std::runtime_error("its disk is full");
+  if (lies_in_memory(root_) && std::cmp_less(launch::memory_room(files_of(job)), wanted_bytes))
+    throw std::runtime_error("its disk is full, being memory that the job needs");
   Names names;
   for (const auto& [name, bytes] : lacking) names.push_back(name);
   sender.send({{"lacking", names}});

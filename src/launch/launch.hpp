@@ -53,7 +53,8 @@
 //                {path, blob}, extents: [a count for each file]}. The table has the Extents of extent.hpp.
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
-//   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin
+//   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin.
+//                It may give the job's `seconds_between_losses`.
 //   abandoned    {epoch}  to domain 0: it will not commit, and the next may begin
 //   pause        {}       start no more tasks; and in domain 0, cut as soon as the last checkpoint is settled
 //   go_on        {}       the pause is over
@@ -135,6 +136,7 @@ struct Launch {
   int control_fd = -1;
   int listener_fd = -1;            // bound to this domain's address and listening
   std::uint64_t memory_bytes = 0;  // this domain's budget
+  std::uint64_t share_bytes = 0;   // of its machine's memory, for the heap and any files in memory
   bool crowded = false;            // the host has more workers than cores, so idle ones must not spin
   std::map<std::string, std::string> inputs;              // name at submission to local path
   std::map<std::string, InputChecksums> input_checksums;  // by local path
@@ -149,15 +151,16 @@ struct Launch {
   std::string checkpoint_dir;        // one for the job on this machine; "" turns checkpoints off
   std::vector<Part> restore;         // the first part and this machine's; empty starts from the root task
   bool is_trunk = false;             // it may offer groups; see groups.hpp
+  std::uint32_t job_width = 1;       // the job has this many times the attempt's machines
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
   bool carries_mail = false;         // the keeper knows mail.hpp
   std::string messages_dir{};        // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
-                                                listener_fd, memory_bytes, crowded, inputs, input_checksums,
-                                                placed_inputs, input_socket, result_dir, segment_line,
-                                                log_dir, trace_bytes, checkpoint_dir, restore, carries_mail,
-                                                is_trunk, bundles)
+                                                listener_fd, memory_bytes, share_bytes, crowded, inputs,
+                                                input_checksums, placed_inputs, input_socket, result_dir,
+                                                segment_line, log_dir, trace_bytes, checkpoint_dir, restore,
+                                                carries_mail, is_trunk, job_width, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

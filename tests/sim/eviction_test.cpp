@@ -172,6 +172,96 @@ TEST(Eviction, WhatACheckpointHasIsNotWrittenAgain) {
   EXPECT_GE(probes[Probe::read_back_bytes], 3 * budget_bytes / 4);
 }
 
+// Three budgets are made before the first cut, and read some time after it.
+struct Idle {
+  static constexpr Word count = 3 * pieces_in_a_budget;
+
+  static future<Word> root(const Arguments& /*unused*/) {
+    std::vector<future<Block>> blocks;
+    for (Word word = 0; word < count; ++word) blocks.push_back(ready(filled(piece_bytes, word)));
+    future<Word> sum = spawn<linger>();
+    for (int pauses = 0; pauses < 8; ++pauses) sum = spawn<Saved::pause>(sum);
+    for (const future<Block>& block : blocks) sum = spawn<add_block>(sum, block);
+    return sum;
+  }
+};
+
+TEST(Eviction, WhatWasEvictedIsNotWrittenAgainByACheckpoint) {
+  const Program program = program_of<Idle::root>(Idle::count * (Idle::count - 1) / 2, Idle::count + 10);
+  Settings settings = cramped(often_restored(1));
+  settings.faults.abandon_one_in = 3;
+  EXPECT_GT(run_seeds(6, settings, program)[Probe::restores], 6U);
+  settings.faults = {};
+  const Probes probes = run_seeds(2, settings, program);
+  EXPECT_GE(probes[Probe::saved_bytes], budget_bytes * 2 * 3);
+  EXPECT_LE(probes[Probe::written_bytes], budget_bytes * 2 * 7 / 2);
+}
+
+// Machine 1 is lost with its waiting tasks. Another loads them, and must send them to its replacement.
+struct Pinned {
+  static constexpr Word count = 4 * pieces_in_a_budget;
+
+  static void open(Word /*after*/, promise<Word> gate) { gate.set_value(0); }
+
+  static future<Word> hoard() {
+    promise<Word> gate;
+    future<Word> sum = gate.get_future();
+    for (Word word = 0; word < count; ++word)
+      sum = spawn<add_block>(pinned_to(1), sum, filled(piece_bytes, word));
+    future<Word> later = spawn<linger>();
+    for (int pauses = 0; pauses < 100; ++pauses) later = spawn<Saved::pause>(later);
+    spawn<open>(later, std::move(gate));
+    return sum;
+  }
+
+  static future<Word> root(const Arguments& /*unused*/) { return spawn<hoard>(pinned_to(1)); }
+};
+
+TEST(Eviction, RestoredTasksTakeTheirColdArgumentsAwayAFewAtATime) {
+  const Program program =
+      program_of<Pinned::root>(Pinned::count * (Pinned::count - 1) / 2, Pinned::count + 104);
+  Settings settings = cramped(often_restored(4));
+  settings.faults = {};
+  settings.loss = {.at = 2500ms, .replaced = true};
+  const Probes probes = run_seeds(2, settings, program);
+  EXPECT_EQ(probes[Probe::restores], 2U);
+  EXPECT_LE(probes[Probe::peak_heap_bytes], 2 * budget_bytes);
+
+  settings.loss = {};
+  settings.faults.ended_attempts = 6;
+  settings.uneven = true;
+  run_seeds(4, settings, program);
+}
+
+// Two cold values share a buffer, so the second one's pull cannot end before the first's.
+struct Twins {
+  using Pair = std::array<Block, 2>;
+
+  static Word read(const Pair& first, const Pair& second) {
+    return word_of(first[0]) + word_of(first[1]) + word_of(second[1]);
+  }
+
+  static task<Word> crowd_out(future<Pair> first, future<Pair> second) {
+    static_cast<void>(Block(budget_bytes / 8 * 7 / sizeof(Word)));
+    const Block pinned = filled(budget_bytes / 16 * 9, 1);
+    co_return word_of(pinned) + co_await spawn<read>(pinned_to(1), first, second);
+  }
+
+  static future<Word> root(const Arguments& /*unused*/) {
+    const Block shared = filled(budget_bytes / 16 * 3, 1);
+    return spawn<crowd_out>(pinned_to(0), ready(Pair{shared, filled(budget_bytes / 16 * 3, 1)}),
+                            ready(Pair{shared, filled(piece_bytes, 1)}));
+  }
+};
+
+TEST(PromiseEviction, ARecallDoesNotWaitForEverForAReadThatWaitsForIt) {
+  Program program = program_of<Twins::root>(4, 3);
+  program.watch = [recalls = 0](const Sighting& seen) mutable {
+    return seen.topic == Topic::recall && ++recalls == 1 ? 50ms : 0ms;
+  };
+  EXPECT_GE(run_seeds(2, cramped({.domains = 2}), program)[Probe::recalls], 4U);
+}
+
 // Tasks that cannot start have the data as their arguments, and all share one table.
 struct Waiting {
   static constexpr Word count = 3 * pieces_in_a_budget;

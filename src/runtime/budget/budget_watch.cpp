@@ -15,6 +15,8 @@ constexpr int reclaim_share = 20;
 void BudgetWatch::tend(Instant now) {
   Budget& budget = domain_.budget;
   budget.limit_resident_heap();
+  domain_.attempt.disk->follow_heap(domain_.heap.resident_bytes() + domain_.cells.resident_bytes(),
+                                    !domain_.links.restoring.load());
   const std::int64_t unfinished = domain_.total(&WorkerState::unfinished);
   budget.count_unfinished(unfinished);
   const bool is_short = budget.used() > budget.tight();

@@ -149,6 +149,11 @@ bool Reservation::request(Task& task, Need need) {
   return true;
 }
 
+bool Reservation::may_take_unasked(Need need) const {
+  return domain_.budget.is_plentiful(need) ||
+         domain_.budget.may_pass_held_tasks(need.bytes * domain_.scheduler.workers());
+}
+
 bool Reservation::admit(Task& task) {
   const Budget& budget = domain_.budget;
   if (task.spec.kind == paced_kind_) {
@@ -190,7 +195,7 @@ bool Reservation::read_back(Task& task) {
   Budget& budget = domain_.budget;
   const std::size_t bytes = cold_bytes_of(domain_.store, task);
   if (bytes == 0) return false;
-  if (task.pins_on_wake ? falls_short(task) : bytes > 1 && !budget.is_plentiful({Use::consume, bytes}))
+  if (task.pins_on_wake ? falls_short(task) : bytes > 1 && !may_take_unasked({Use::consume, bytes}))
     return false;
   if (task.pins_on_wake && !domain_.alone()) CopyCache(context_).make_room(0);
   BlockStore store(context_);
@@ -213,6 +218,15 @@ bool Reservation::read_back(Task& task) {
   unspent_bytes_ -= landed;
   if (landed != 0) budget.give_back(landed);
   return complete;
+}
+
+bool Reservation::read_back_to_send(Task& task) {
+  unspent_bytes_ = std::exchange(task.reserved_bytes, 0);
+  const Need need{Use::ship, 1 + cold_bytes_of(domain_.store, std::array{task.arguments})};
+  if (unspent_bytes_ == 0 && !request(task, need)) return false;
+  const bool is_pinned = BlockStore(context_).pin(*task.arguments);
+  give_back();
+  return is_pinned;
 }
 
 void Reservation::give_back() {
@@ -263,7 +277,7 @@ void Reservation::spend(Task& task, std::size_t bytes, bool is_table) {
   if (bytes > budget.limit()) context_.run_out(bytes);
   foresee(task, bytes);
   if (spent_bytes_ != 0) budget.give_back(std::exchange(spent_bytes_, 0));
-  if (bytes > unspent_bytes_ && budget.is_plentiful({Use::ship, bytes})) return;
+  if (bytes > unspent_bytes_ && may_take_unasked({Use::ship, bytes})) return;
 
   if (bytes > unspent_bytes_ || budget.firm() + bytes > budget.limit()) {
     domain_.cells.return_free_pages();
@@ -279,6 +293,14 @@ void Reservation::spend(Task& task, std::size_t bytes, bool is_table) {
 void Reservation::await_credit(Task& task) {
   const Need need{Use::send, 1};
   if (!domain_.budget.fits(need)) block(task, need);
+}
+
+void Reservation::claim_spawns(Task& task, Peer to) {
+  const std::size_t bytes = std::exchange(small_shipments_, 0) * Budget::small_task_bytes;
+  domain_.budget.note_shipped(bytes);
+  domain_.uplink.unclaimed_spawns[to].fetch_add(bytes);
+  domain_.uplink.spawns_are_due.store(true);
+  await_credit(task);
 }
 
 // Promises that were there before are no reason to hold a task, so each look adds at most one batch of them.

@@ -23,6 +23,8 @@ enum class Duty : std::uint8_t { none, gate, table, ask, entry };
 
 // What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
 struct TaskSpec {
+  // It is only passing through this domain; see warm_or_keep_here().
+  static constexpr std::uint16_t leaving = 0x800;
   static constexpr std::uint16_t pinned = 1;
   static constexpr std::uint16_t routed = 2;  // it starts where its team and place say
   static constexpr std::uint16_t errand = 4;  // it is none of the program's; see Errand
