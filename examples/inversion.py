@@ -1,5 +1,6 @@
-"""Finds the speed of sound in the water from the field that a seafloor scatters, by Gauss-Newton steps.
+"""Finds the strengths of sources of sound above a seafloor from the field that it scatters, by conjugate gradients.
 
+The seafloor is factored once. Each step then takes one solve and one adjoint solve.
 Usage: python3 inversion.py, with the package, NumPy and the troth command installed.
 """
 
@@ -8,21 +9,30 @@ from numpy.typing import NDArray
 
 import troth
 
-TRUE_SPEED = 1480.0
-RECEIVERS = b"x,y,z\n100,100,50\n300,200,50\n200,400,50\n"
+FREQUENCY, SOUND_SPEED = 3000.0, 1500.0
+SOURCES = np.array([[x, 0.5, 0.4] for x in (0.1, 0.3, 0.5, 0.7, 0.9)])
+RECEIVERS = np.array([[x, y, 0.6] for x in np.linspace(0, 1, 8) for y in (0.25, 0.75)])
+TRUE_STRENGTHS = np.array([1, 0, 2, 0.5, 0])
 
 
-def fields(cluster: troth.Cluster, *speeds: float) -> list[NDArray[np.complex128]]:
-    model = ["troth-bem", "--seafloor=256", "--frequencies=1", "--receivers=receivers.csv", "--sound-speed"]
-    results = cluster.map(model, speeds, inputs={"receivers.csv": RECEIVERS})
-    return [result.array("field.npy") for result in results]
+def green(targets: NDArray[np.float64], sources: NDArray[np.float64]) -> NDArray[np.complex128]:
+    distance = np.linalg.norm(targets[:, None] - sources, axis=2)
+    return np.asarray(np.exp(2j * np.pi * FREQUENCY / SOUND_SPEED * distance) / (4 * np.pi * distance))
 
 
 with troth.Cluster(workers=2) as cluster:
-    (measured,) = fields(cluster, TRUE_SPEED)
-    speed = 1550.0
-    for _ in range(4):
-        here, beside = fields(cluster, speed, speed + 1)
-        slope = beside - here
-        speed += float(np.vdot(slope, measured - here).real / np.vdot(slope, slope).real)
-        print(f"{speed:.1f} m/s")
+    lu = troth.bem.factor(cluster, seafloor=2500, frequency=FREQUENCY, sound_speed=SOUND_SPEED, tolerance=1e-6)
+    to_loads = -green(lu.centres, SOURCES)
+    to_field = green(RECEIVERS, lu.centres) * lu.areas
+    misfit = to_field @ lu.solve(to_loads @ TRUE_STRENGTHS)  # what was measured, less the field of no sources
+
+    strengths = direction = np.zeros(len(SOURCES), complex)
+    steepness = 1.0
+    for _ in range(8):
+        descent = to_loads.conj().T @ lu.solve_adjoint(to_field.conj().T @ misfit)
+        steepness, before = np.vdot(descent, descent).real, steepness
+        direction = descent + steepness / before * direction
+        change = to_field @ lu.solve(to_loads @ direction)
+        step = steepness / np.vdot(change, change).real
+        strengths, misfit = strengths + step * direction, misfit - step * change
+        print(*(f"{each:.3f}" for each in abs(strengths)))

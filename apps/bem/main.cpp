@@ -13,6 +13,7 @@
 #include "bem/options.hpp"
 #include "bem/report.hpp"
 #include "bem/seafloor.hpp"
+#include "bem/sweep.hpp"
 
 namespace bem {
 namespace {
@@ -85,6 +86,18 @@ troth::future<Solution> start_system(const Problem& problem, const SystemPlan& p
   return plan.frequency != 0 ? solve_system<Complex>(problem, plan) : solve_system<double>(problem, plan);
 }
 
+troth::future<Solution> start_frequency(const Problem& problem, const SystemPlan& plan,
+                                        const FrequencyFiles& files) {
+  const SolutionShape sizes{problem.unknowns, {}, problem.columns, true, problem.receiver_count};
+  return troth::spawn<deliver>(files, sizes, start_system(problem, plan));
+}
+
+troth::future<troth::report> conclude(const SolutionShape& shape, const troth::future<Drawing>& drawing,
+                                      const std::vector<Solution>& solutions) {
+  check_systems(shape, solutions);
+  return start_report(shape, drawing, solutions);
+}
+
 void limit_size(const Options& options, std::size_t rows, std::size_t right_hand_sides) {
   const std::size_t systems = std::max<std::size_t>(options.frequencies.size(), 1);
   const std::size_t values = rows * right_hand_sides;
@@ -136,6 +149,11 @@ bool would_replace_an_input(const Options& options, const std::filesystem::path&
   for (std::size_t system = 0;
        options.save_factors && system < std::max<std::size_t>(options.frequencies.size(), 1); ++system)
     outputs.push_back(factor_file(options, system));
+  for (std::size_t index = 0; options.frequencies.size() > 1 && index < options.frequencies.size(); ++index) {
+    const FrequencyFiles files = FrequencyFiles::of(options.frequencies, index);
+    outputs.push_back(files.solution);
+    if (!options.receivers_file.empty()) outputs.push_back(files.field);
+  }
   std::vector inputs = options.factor_files;
   inputs.insert(inputs.end(), {options.surface_file, options.right_hand_side_file, options.receivers_file});
   for (const std::string& output : outputs) {
@@ -194,9 +212,13 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
     if (options.save_factors) plan.save_to = factor_file(options, index);
     if (!options.factor_files.empty()) plan.load_from = options.factor_files[index];
     plan.part = troth::part(turns[index], systems);
-    solutions.push_back(troth::spawn<start_system>(team, problem, plan));
+    plan.serves = options.serve;
+    solutions.push_back(systems == 1
+                            ? troth::spawn<start_system>(team, problem, plan)
+                            : troth::spawn<start_frequency>(team, problem, plan,
+                                                            FrequencyFiles::of(options.frequencies, index)));
   }
-  return troth::spawn<start_report>(shape, inputs.drawing, solutions);
+  return troth::spawn<conclude>(shape, inputs.drawing, solutions);
 }
 
 hmatrix::Tree tree_of(const Options& options, std::size_t cells) {

@@ -174,6 +174,8 @@ void add_problem_options(CLI::App& app, Options& options) {
       ->allow_extra_args(false);
   app.add_option("--sound-speed", options.sound_speed, "In m/s")->check(between(1e-6, 1e9));
   app.add_option("--out", options.out, "In a direct run, the folder for the files");
+  app.add_flag("--serve", options.serve,
+               "Keep the factors, and answer solves from Python's troth.bem.factor");
   auto* save =
       app.add_flag("--save-factors", options.save_factors, "Keep the H-LU's factors as a file of the result");
   app.add_option("--factors", options.factor_files,
@@ -236,6 +238,8 @@ std::optional<int> parse_options(std::vector<std::string> arguments, Options& op
       throw CLI::ValidationError("--factors", "give it once for each frequency, in the same order");
     if ((files != 0 || options.save_factors) && options.method != Method::hlu)
       throw CLI::ValidationError("--method", "only the H-LU has factors to save or to read");
+    if (options.serve && (options.frequencies.size() > 1 || options.method != Method::hlu))
+      throw CLI::ValidationError("--serve", "it needs the H-LU, and at most one frequency");
   });
   return apps::parse_arguments(app, std::move(arguments));
 }

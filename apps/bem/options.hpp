@@ -33,6 +33,7 @@ struct Options {
   std::uint32_t patch_size = 8192;
   std::uint32_t machines = 0;  // For one H-LU. With 0, it chooses.
   std::uint32_t strip = 0;     // Likewise.
+  bool serve = false;
   bool save_factors = false;
   std::vector<std::string> factor_files;  // One for each system, or none.
   std::string out;

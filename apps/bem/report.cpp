@@ -20,10 +20,7 @@ Bytes to_buffer(std::string_view text) {
 // `systems` has each one's values.
 troth::file make_npy(const std::string& name, const SolutionShape& shape, std::size_t rows,
                      const Pieces& systems) {
-  std::vector<std::size_t> axes{rows};
-  if (systems.size() > 1) axes.insert(axes.begin(), systems.size());
-  if (shape.right_hand_sides > 1) axes.push_back(shape.right_hand_sides);
-  return {name, to_buffer(npy_header(shape.is_complex, axes)), systems};
+  return {name, to_buffer(shape.npy_header(systems.size(), rows)), systems};
 }
 
 // The state of a hash, which goes to each piece in turn. Its one pointer is no part of it.
@@ -131,6 +128,13 @@ troth::report make_report(const SolutionShape& shape, const std::vector<Solution
 }
 
 }  // namespace
+
+std::string SolutionShape::npy_header(std::size_t systems, std::size_t rows) const {
+  std::vector<std::size_t> axes{rows};
+  if (systems > 1) axes.insert(axes.begin(), systems);
+  if (right_hand_sides > 1) axes.push_back(right_hand_sides);
+  return bem::npy_header(is_complex, axes);
+}
 
 Drawing draw_mesh(const Mesh& mesh) { return to_buffer(vtu_geometry(mesh)); }
 

@@ -18,6 +18,9 @@ struct SolutionShape {
   std::size_t receivers = 0;
   std::string account;  // What was read.
   std::string account_file;
+
+  // Of an array with that many rows for each of that many systems.
+  [[nodiscard]] std::string npy_header(std::size_t systems, std::size_t rows) const;
 };
 
 Drawing draw_mesh(const Mesh& mesh);

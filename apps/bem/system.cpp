@@ -4,12 +4,14 @@
 #include <fmt/format.h>
 
 #include "bem/checks.hpp"
+#include "bem/output/formats.hpp"
 #include "bem/patches.hpp"
 #include "bem/receivers.hpp"
 #include "bem/seafloor.hpp"
 #include "hmatrix/solver/archive.hpp"
 #include "hmatrix/solver/krylov.hpp"
 #include "hmatrix/solver/release.hpp"
+#include "hmatrix/solver/service.hpp"
 
 namespace bem {
 namespace {
@@ -106,21 +108,23 @@ Solution accept(const Problem& problem, const SystemPlan& plan, Solution solutio
                 double quadrature_error) {
   const double tolerance = problem.settings.tolerance;
   if (!(growth * tolerance < 1)) {
-    throw troth::user_error(fmt::format(
-        "{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look for cells that "
-        "nearly coincide, or lower --tolerance",
-        name_of(plan), tolerance, growth));
+    return {
+        .failure = fmt::format(
+            "{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look for cells that "
+            "nearly coincide, or lower --tolerance",
+            name_of(plan), tolerance, growth)};
   }
   if (!(quadrature_error <= problem.max_quadrature_error)) {
-    throw troth::user_error(fmt::format(
-        "the solution of {} is inaccurate: exact integrals would change it by about {:.0f}%. {}; refine the "
-        "mesh, or "
-        "accept the error with --max-quadrature-error",
-        name_of(plan), 100 * quadrature_error,
-        plan.frequency == 0
-            ? "The cells are too large for the gaps between them"
-            : "This frequency is near a resonance of a closed surface, or the cells are too coarse "
-              "for its wavelength"));
+    return {.failure = fmt::format(
+                "the solution of {} is inaccurate: exact integrals would change it by about {:.0f}%. {}; "
+                "refine the "
+                "mesh, or "
+                "accept the error with --max-quadrature-error",
+                name_of(plan), 100 * quadrature_error,
+                plan.frequency == 0
+                    ? "The cells are too large for the gaps between them"
+                    : "This frequency is near a resonance of a closed surface, or the cells are too coarse "
+                      "for its wavelength")};
   }
   if (problem.surface.has_triangles()) solution.quadrature_error = quadrature_error;
   troth::progress(1, plan.part);
@@ -158,8 +162,9 @@ troth::future<Solution> finish_hlu(Factored first, const hmatrix::Boxes& boxes,
   const auto& [x, quality] = solved.refined;
   const double tolerance = work.problem.settings.tolerance;
   if (!quality.meets(tolerance)) {
-    throw troth::user_error(fmt::format("{} is singular, or too ill-conditioned for tolerance {:g}: {}",
-                                        name_of(work.plan), tolerance, shortfall(quality, tolerance)));
+    return troth::ready(
+        Solution{.failure = fmt::format("{} is singular, or too ill-conditioned for tolerance {:g}: {}",
+                                        name_of(work.plan), tolerance, shortfall(quality, tolerance))});
   }
   // Finer factors, if this load needed them, are not saved: another load might not, and would get other bits.
   const auto factors =
@@ -174,7 +179,44 @@ troth::future<Solution> follow_factors(const Factored& first, const hmatrix::Sol
   return troth::spawn<finish_hlu>({.team = solved.team}, first, first.work.matrix.boxes, solved);
 }
 
+using Proved = hmatrix::Proved<Layer<T>>;
+
+// Each cell's centre and area, as a .npy file.
+troth::buffer<char> list_cells(const hmatrix::Clusters& clusters, const Geometry& geometry) {
+  using Row = std::array<double, 4>;
+  const std::string header = npy_header(false, std::array{clusters.order.size(), Row().size()});
+  troth::buffer<char> file(header.size() + clusters.order.size() * sizeof(Row));
+  auto* const out = reinterpret_cast<Row*>(std::ranges::copy(header, file.mutable_data()).out);
+  for (std::size_t row = 0; row < clusters.order.size(); ++row)
+    out[clusters.order[row]] = {geometry.x[row], geometry.y[row], geometry.z[row], geometry.area[row]};
+  return file;
+}
+
+troth::future<Solution> follow_proof(const Factored& first, const Proved& proved,
+                                     const hmatrix::Refined<T>& refined) {
+  return follow_factors(first, {refined, proved.lu, proved.team});
+}
+
+troth::future<Solution> solve_proved(const Factored& first, const Proved& proved) {
+  return troth::spawn<follow_proof>(first, proved,
+                                    hmatrix::solve(proved, hmatrix::Sense::plain, first.work.b));
+}
+
+Solution after_requests(const Solution& solution, std::uint32_t /*requests*/) { return solution; }
+
+// The job's own load is solved and checked first, so nothing is served at a resonance.
+troth::future<Solution> serve(const Surface& surface, const troth::future<Proved>& proved,
+                              const Solution& solution) {
+  if (!solution.failure.empty()) return troth::ready(solution);
+  troth::emit("cells.npy", troth::spawn<list_cells>(surface.clusters, surface.geometry));
+  return troth::spawn<after_requests>(solution, hmatrix::Service<Layer<T>>::start(proved, surface.clusters));
+}
+
 troth::future<Solution> use_factors(troth::team team, const Factored& first) {
+  if (first.work.plan.serves) {
+    const auto proved = hmatrix::prove(first.lu, team);
+    return troth::spawn<serve>(first.work.problem.surface, proved, troth::spawn<solve_proved>(first, proved));
+  }
   auto solution = troth::spawn<follow_factors>(first, hmatrix::solve(first.lu, first.work.b, team));
   troth::spawn<hmatrix::Releaser<hmatrix::Policy<Layer<T>>>::start>(
       {.team = team}, first.lu.plan(), first.lu.factors, troth::spawn<is_solved>(solution));
@@ -211,7 +253,8 @@ troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan
       problem.settings.layout(problem.unknowns), plan.hints,
       troth::spawn<layer_of>({.team = hmatrix::first_machines(1)}, problem.surface.geometry, plan.wavenumber),
       problem.surface.boxes};
-  const hmatrix::Workload workload{problem.columns, !plan.save_to.empty() || !plan.load_from.empty()};
+  const hmatrix::Workload workload{problem.columns, !plan.save_to.empty() || !plan.load_from.empty(),
+                                   plan.serves};
   return troth::spawn<solve_by_hlu>(
       hmatrix::Footprint<Layer<T>>::crew_for(matrix, problem.settings.tolerance, workload), problem, plan);
 }

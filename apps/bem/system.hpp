@@ -35,7 +35,8 @@ struct SystemPlan {
   bool take_census = false;
   std::string save_to;  // The name of a file of factors, if any.
   std::string load_from;
-  troth::team part;  // Of the job's progress.
+  troth::team part;     // Of the job's progress.
+  bool serves = false;  // Whether it answers requests before it ends.
 };
 
 // Its arrays are the bytes of numbers, by cell or receiver and then by right-hand side.
@@ -47,9 +48,10 @@ struct Solution {
   hmatrix::Quality quality;
   std::optional<double> quadrature_error;  // The built-in seafloor's cells have no shape to integrate over.
   Method method = Method::hlu;
+  std::string failure{};  // Why no solution can be trusted. It then has nothing else.
 };
 
-// Returns at once. The solution is an error if it cannot be trusted.
+// Returns at once.
 template <class T>
 troth::future<Solution> solve_system(const Problem& problem, const SystemPlan& plan);
 

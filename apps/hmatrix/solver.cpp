@@ -2,7 +2,7 @@
 #include "hmatrix/solver.hpp"
 
 #include "hmatrix/solver/archive.hpp"
-#include "hmatrix/solver/further_solve.hpp"
+#include "hmatrix/solver/service.hpp"
 
 namespace hmatrix {
 namespace {
@@ -14,11 +14,8 @@ using Panel = Matrix<Number>;
 // A smaller system is solved sooner than a group's processes start.
 constexpr std::uint32_t least_in_a_group = 4096;
 
-// What becomes of each entry between the caller's order and the tree's.
-struct Conversion {
-  bool scales = false;
-  bool conjugates = false;
-};
+// With no priority, a solve would wait behind every later system's factors, and keep its own alive.
+troth::hints hints_for(troth::stage stage) { return {.priority = 0, .may_group = stage}; }
 
 troth::future<Factorization<Op>> factor_in_team(Crew crew, Hierarchy<Op> matrix, Accuracy accuracy,
                                                 const std::string& file) {
@@ -37,100 +34,23 @@ Proved<Op> unproved(const Factorization<Op>& lu, troth::team team) {
 
 bool holds(const Proved<Op>& proved) { return proved.holds(); }
 
-Panel take_rows(const Op& op, const Clusters& clusters, const Panel& b, Range rows, Conversion conversion) {
-  const double scale = conversion.scales ? op.scale : 1;
-  return Panel::computed(Precision::full, rows.size(), b.columns, [&](View<Number> out) {
-    for (Index j = 0; j < out.columns; ++j) {
-      if (conversion.scales) op.check_underflow(rows, b.view().column(j));
-      for (Index i = 0; i < out.rows; ++i) {
-        const Number entry = scale * b(clusters.order[rows.begin + i], j);
-        out(i, j) = conversion.conjugates ? conjugate(entry) : entry;
-      }
-    }
-  });
+Solution<Number> accept(double tolerance, Solution<Number> solution) {
+  if (!solution.quality.meets(tolerance)) throw troth::error(past_tolerance);
+  return solution;
 }
 
-Vectors<Number> cut_into_panels(const Hierarchy<Op>& matrix, const troth::future<Clusters>& clusters,
-                                const troth::future<Panel>& b, Conversion conversion) {
-  return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-    return troth::spawn<take_rows>(hints, matrix.op_of(panel), clusters, b, matrix.rows_of(panel),
-                                   conversion);
-  });
-}
-
-// It gives `proved` the whole team if the columns need that.
-troth::future<Vectors<Number>> in_tree_order(Proved<Op>& proved, const troth::future<Clusters>& clusters,
-                                             const Panel& b, const std::string& what, Conversion conversion) {
-  Hierarchy<Op>& matrix = proved.lu.matrix;
-  if (b.rows != matrix.layout.tree.unknowns || b.columns == 0) {
-    throw troth::error(what + " is " + std::to_string(b.rows) + " by " + std::to_string(b.columns) +
-                       ", but there are " + std::to_string(matrix.layout.tree.unknowns) + " points");
-  }
-  if (Footprint<Op>::crowd_a_machine(b.rows, b.columns)) {
-    proved.team = {};
-    matrix.hints.fit_to_team();
-  }
-  return troth::spawn<cut_into_panels>({.team = proved.team}, matrix, clusters, troth::ready(b), conversion);
-}
-
-Panel in_given_order(const Clusters& clusters, const std::vector<Panel>& panels, double scale,
-                     bool conjugates) {
-  return Panel::computed(Precision::full, std::ssize(clusters.order), panels.front().columns,
-                         [&](View<Number> out) {
-                           for (Index j = 0; j < out.columns; ++j) {
-                             const std::uint32_t* row = clusters.order.data();
-                             for (const Panel& panel : panels) {
-                               for (Index i = 0; i < panel.rows; ++i)
-                                 out(*row++, j) = (conjugates ? conjugate(panel(i, j)) : panel(i, j)) / scale;
-                             }
-                           }
-                         });
-}
-
-Solution<Number> restore_order(const Clusters& clusters, const std::vector<Panel>& panels, bool adjoint,
-                               Quality quality) {
-  return {in_given_order(clusters, panels, 1, adjoint), quality};
-}
-
-troth::future<Solution<Number>> accept(const troth::future<Clusters>& clusters, double tolerance,
-                                       bool adjoint, const Refined<Number>& refined) {
-  if (!refined.quality.meets(tolerance))
-    throw troth::error("the matrix is singular, not finite, or too ill-conditioned for the tolerance");
-  return troth::spawn<restore_order>(clusters, refined.x, adjoint, refined.quality);
-}
-
-troth::future<Solution<Number>> solve_panels(const Proved<Op>& proved,
-                                             const troth::future<Clusters>& clusters, bool adjoint,
-                                             const Vectors<Number>& b) {
-  return troth::spawn<accept>(clusters, proved.tolerance, adjoint,
-                              solve(proved, adjoint ? Sense::transposed : Sense::plain, b));
-}
-
-// The adjoint system is the transposed one for the conjugates.
-troth::future<Solution<Number>> start_solve(Proved<Op> proved, const troth::future<Clusters>& clusters,
+troth::future<Solution<Number>> start_solve(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                             bool adjoint, const Panel& b) {
-  const auto panels =
-      in_tree_order(proved, clusters, b, "the right-hand side", {.scales = true, .conjugates = adjoint});
-  return troth::spawn<solve_panels>(proved, clusters, adjoint, panels);
+  return troth::spawn<accept>(
+      proved.tolerance,
+      GivenOrder<Op>::start(proved, clusters, adjoint ? Verb::solve_adjoint : Verb::solve, b));
 }
 
-double scale_of(const Op& op) { return op.scale; }
+Panel product_in(const Solution<Number>& result) { return result.x; }
 
-troth::future<Panel> join_product(const troth::future<Clusters>& clusters, double scale,
-                                  const Vectors<Number>& product) {
-  return troth::spawn<in_given_order>(clusters, product, scale, false);
-}
-
-troth::future<Panel> multiply_panels(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
-                                     const Vectors<Number>& x) {
-  return troth::spawn<join_product>(
-      clusters, troth::spawn<scale_of>({.team = proved.team}, proved.lu.matrix.op), multiply(proved, x));
-}
-
-troth::future<Panel> start_product(Proved<Op> proved, const troth::future<Clusters>& clusters,
+troth::future<Panel> start_product(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                    const Panel& x) {
-  const auto panels = in_tree_order(proved, clusters, x, "the operand", {});
-  return troth::spawn<multiply_panels>(proved, clusters, panels);
+  return troth::spawn<product_in>(GivenOrder<Op>::start(proved, clusters, Verb::multiply, x));
 }
 
 troth::future<troth::file> save_in_team(troth::team team, const Factorization<Op>& lu,
@@ -181,9 +101,9 @@ Solver<T> detail::Compiled<T>::start(std::span<const Point> points, const AnyKer
   const auto stage = [&](troth::stage which) {
     return unknowns >= least_in_a_group ? which : troth::stage::none;
   };
-  const auto lu = troth::spawn<start_system>({.may_group = stage(troth::stage::first)}, kernel,
+  const auto lu = troth::spawn<start_system>(hints_for(stage(troth::stage::first)), kernel,
                                              troth::ready(std::move(numbered)), unknowns, settings, file);
-  const troth::hints middle{.may_group = stage(troth::stage::middle)};
+  const troth::hints middle = hints_for(stage(troth::stage::middle));
   return {troth::spawn<member_of<&Solver<T>::factorization>>(middle, lu),
           troth::spawn<member_of<&Solver<T>::proved>>(middle, lu),
           troth::spawn<member_of<&Solver<T>::clusters>>(middle, lu),
@@ -192,22 +112,27 @@ Solver<T> detail::Compiled<T>::start(std::span<const Point> points, const AnyKer
 
 template <class T>
 troth::future<Solution<T>> detail::Compiled<T>::solve(const Solver<T>& lu, bool adjoint, Matrix<T> b) {
-  return troth::spawn<start_solve>({.may_group = lu.solves}, lu.proved, lu.clusters, adjoint, std::move(b));
+  return troth::spawn<start_solve>(hints_for(lu.solves), lu.proved, lu.clusters, adjoint, std::move(b));
 }
 
 template <class T>
 troth::future<Matrix<T>> detail::Compiled<T>::multiply(const Solver<T>& lu, Matrix<T> x) {
-  return troth::spawn<start_product>({.may_group = lu.solves}, lu.proved, lu.clusters, std::move(x));
+  return troth::spawn<start_product>(hints_for(lu.solves), lu.proved, lu.clusters, std::move(x));
 }
 
 template <class T>
 troth::future<bool> detail::Compiled<T>::is_proved(const Solver<T>& lu) {
-  return troth::spawn<holds>({.may_group = lu.solves}, lu.proved);
+  return troth::spawn<holds>(hints_for(lu.solves), lu.proved);
 }
 
 template <class T>
 troth::future<troth::file> detail::Compiled<T>::save(const Solver<T>& lu, const std::string& name) {
   return troth::spawn<save_in_team>(lu.team, lu.factorization, name);
+}
+
+template <class T>
+troth::future<std::uint32_t> detail::Compiled<T>::serve(const Solver<T>& lu) {
+  return Service<Op>::start(lu.proved, lu.clusters);
 }
 
 template struct detail::Compiled<Number>;

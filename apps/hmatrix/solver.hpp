@@ -31,12 +31,6 @@ struct Solver {
 template <class Kernel>
 using Lu = Solver<ScalarOf<Kernel>>;
 
-template <class T>
-struct Solution {
-  Matrix<T> x;  // A row for each point, in the order given, and a column for each right-hand side.
-  Quality quality;
-};
-
 namespace detail {
 
 // What the library has compiled for each scalar.
@@ -49,6 +43,7 @@ struct Compiled {
   static troth::future<Matrix<T>> multiply(const Solver<T>& lu, Matrix<T> x);
   static troth::future<bool> is_proved(const Solver<T>& lu);
   static troth::future<troth::file> save(const Solver<T>& lu, const std::string& name);
+  static troth::future<std::uint32_t> serve(const Solver<T>& lu);
 };
 
 // A Matrix<T>, or one column as a vector or a span.
@@ -113,6 +108,13 @@ troth::future<bool> is_proved(const Solver<T>& lu) {
 template <class T>
 troth::future<troth::file> save(const Solver<T>& lu, const std::string& name) {
   return detail::Compiled<T>::save(lu, name);
+}
+
+// Answers the calls of a troth.Solver in Python until it closes, and gives their number. Call it once in a
+// job.
+template <class T>
+troth::future<std::uint32_t> serve(const Solver<T>& lu) {
+  return detail::Compiled<T>::serve(lu);
 }
 
 }  // namespace hmatrix

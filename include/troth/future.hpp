@@ -79,4 +79,10 @@ template <class T>
   return detail::Access::adopt<future<void>>(detail::new_ready(detail::new_parcel({})));
 }
 
+// For a task to start after one that returns nothing, give it this for a parameter of the type `done`.
+using done = detail::NoValue;
+[[nodiscard]] inline future<done> when_done(const future<void>& other) {
+  return other.valid() ? detail::Access::recast<done>(other) : future<done>();
+}
+
 }  // namespace troth

@@ -4,11 +4,13 @@
         x = cluster.submit("troth-bem", "bay.msh", "--rhs", b).result().array("solution.npy")
 """
 
+from . import bem
 from ._cluster import Cluster
 from ._errors import Closed, Error, JobFailed, Refused, Unreachable, UsageError
 from ._job import Job
 from ._mail import Emitted
 from ._result import Result
+from ._solver import Solver
 
 __all__ = ["Closed", "Cluster", "Emitted", "Error", "Job", "JobFailed", "Refused", "Result",
-           "Unreachable", "UsageError"]
+           "Solver", "Unreachable", "UsageError", "bem"]

@@ -15,6 +15,7 @@ from ._errors import Closed, UsageError
 from ._job import Job, Watcher
 from ._result import Result, remove_with
 from ._session import Link, Session, find_command
+from ._solver import make_way, solvers_of
 from ._submission import Argument, Content, FileName, Inputs, option_words, word
 
 
@@ -57,7 +58,7 @@ class Cluster:
     def _open(self, link: Link, owner: Session | None) -> None:
         self._link = link
         self._owner = owner
-        self._watcher = Watcher()
+        self._watcher = Watcher(lambda: make_way(link))
         self._lock = threading.Lock()
         self._unfinished: set[concurrent.futures.Future[Result]] = set()
         self._is_closing = False
@@ -140,12 +141,13 @@ class Cluster:
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Waits for the jobs that were submitted here, and stops the cluster if it was started here.
 
-        The futures of jobs that have not ended by then raise `Closed`.
+        The futures of jobs that have not ended by then raise `Closed`. A `Solver` that is open is cancelled.
         """
         self._is_closing = True
         with self._lock:
             jobs = [] if self._link.is_inherited() else list(self._unfinished)
         try:
+            self._cancel_solvers()
             if cancel_futures:
                 for job in jobs:
                     job.cancel()
@@ -170,9 +172,14 @@ class Cluster:
         with self._lock:
             self._unfinished.discard(job)
 
+    def _cancel_solvers(self) -> None:
+        for solver in [] if self._link.is_inherited() else solvers_of(self._link):
+            solver._cancel()
+
     def _close(self) -> None:
         if self._link.is_inherited():
             return
+        self._cancel_solvers()
         self._link.close()
         if self._owner is not None:
             self._owner.close()

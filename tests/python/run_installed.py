@@ -22,6 +22,7 @@ with tempfile.TemporaryDirectory(prefix="troth-wheel-") as name:
     subprocess.run([*PIP, "wheel", "--no-index", "--no-build-isolation", source], cwd=scratch, check=True)
     shutil.rmtree(source)
     subprocess.run([*PIP, "install", "--no-index", "--target", "site", *scratch.glob("*.whl")], cwd=scratch, check=True)
-    os.environ["PYTHONPATH"] = f"{scratch / 'site'}:{HERE}:{os.environ['PYTHONPATH']}"
+    os.environ["PYTHONPATH"] = f"{scratch / 'site'}:{HERE}:{ROOT / 'tests/apps/bem'}:{os.environ['PYTHONPATH']}"
     os.environ["PATH"] = f"{os.environ['TROTH_BIN']}:{os.environ['PATH']}"
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     sys.exit(subprocess.call([PYTHON, "-B", "-m", "unittest", "-v", *sys.argv[1:]], cwd=scratch))

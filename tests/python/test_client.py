@@ -285,6 +285,6 @@ class PackageTest(ClientTest):
         self.assertEqual({file.parts[0] for file in files}, {"troth", f"troth-{version}.dist-info"})
         self.assertIn("troth/py.typed", map(str, files))
 
-    def test_the_example_inversion_finds_the_speed(self):
+    def test_the_example_inversion_finds_the_sources(self):
         lines = subprocess.check_output([sys.executable, EXAMPLES / "inversion.py"], text=True).splitlines()
-        self.assertEqual(lines[-1], "1480.0 m/s")
+        self.assertEqual(lines[-1], "1.000 0.000 2.000 0.500 0.000")

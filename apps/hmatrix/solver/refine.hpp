@@ -34,6 +34,12 @@ struct Refined {
   Quality quality;
 };
 
+template <class T>
+struct Solution {
+  Matrix<T> x;  // A row for each point, in the order given, and a column for each right-hand side.
+  Quality quality;
+};
+
 // Inverse::solve(inverse, b, tolerance) is a task that gives about A^-1 b, or no panels if it cannot.
 template <Operator Op, class Inverse>
 class Refinement {

@@ -323,6 +323,13 @@ class Files(SolverCase):
             self.assertEqual((self.folder / "input.txt").read_text(), text)
             self.assertIn("input.txt: ", (self.folder / "input-read.txt").read_text())
 
+    def test_a_sweep_through_a_resonance_gives_its_other_frequencies(self) -> None:
+        self.save(sphere(3))
+        self.assert_refused("surface.msh --frequencies 756,300,500", "1 of 3 frequencies failed: 756 Hz")
+        self.assertIn("resonance", (self.folder / "failed-1-756Hz.txt").read_text())
+        others = [np.load(file) for file in sorted(self.folder.glob("*.npy"))]
+        np.testing.assert_array_equal(others, self.densities("surface.msh --frequencies 300,500"))
+
     def test_meshio_reads_every_field_of_a_sweep(self) -> None:
         # Base 64 pads an array in each of its three ways at these sizes.
         for columns, rows in ((11, 9), (4, 4), (7, 3), (13, 10)):

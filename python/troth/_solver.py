@@ -1,0 +1,162 @@
+"""The client of a job that serves solves."""
+
+import contextlib
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from ._errors import Closed, Error, Refused
+from ._job import Job
+from ._result import Result
+from ._session import Link
+
+if TYPE_CHECKING:
+    from numpy.typing import ArrayLike, NDArray
+
+HEAD = struct.Struct("<IIIId")  # kind, bytes of an entry, rows, columns, error
+SOLVE, SOLVE_ADJOINT, MULTIPLY = range(3)
+IDLE_SECONDS = 1
+
+Self = TypeVar("Self", bound="Solver")
+
+open_solvers: dict["Solver", None] = {}  # the one that was used last comes last
+
+
+def solvers_of(link: Link) -> list["Solver"]:
+    return [solver for solver in open_solvers.copy() if solver.job._link is link]
+
+
+def make_way(link: Link) -> None:
+    """Holds one solver that is idle. A machine runs one job at a time, so it would keep the others queued for ever."""
+    any(solver._give_way() for solver in solvers_of(link))
+
+
+class Solver:
+    """A factored matrix, in a job that calls `hmatrix::serve`. This waits until it can solve.
+
+    Each call takes a vector, or a matrix with a column for each, and returns an array of that shape. Calls from
+    several threads take turns.
+    """
+
+    def __init__(self, job: Job) -> None:
+        import numpy
+
+        self.job = job
+        self.error = 0.0  # a bound on the relative error of the last result's worst column
+        self._lock = threading.Lock()
+        self._sent = 0
+        self._unconfirmed: bytes | None = None
+        self._has_given_way = False
+        self._used_at = time.monotonic()
+        open_solvers[self] = None
+        try:
+            with self._turn():
+                _, entry_bytes, rows, _, _ = HEAD.unpack(self._answer())
+        except BaseException:
+            self._cancel()
+            raise
+        self.shape: tuple[int, int] = (rows, rows)
+        self.dtype = numpy.dtype("<c16" if entry_bytes == 16 else "<f8")
+
+    def solve(self, b: "ArrayLike") -> "NDArray[Any]":
+        """The x for which A x = b. If that cannot be brought within the tolerance, it raises `Refused`."""
+        return self._apply(SOLVE, b)
+
+    def solve_adjoint(self, b: "ArrayLike") -> "NDArray[Any]":
+        """The same for the conjugate transpose of A."""
+        return self._apply(SOLVE_ADJOINT, b)
+
+    def multiply(self, x: "ArrayLike") -> "NDArray[Any]":
+        """A x, within the tolerance."""
+        return self._apply(MULTIPLY, x)
+
+    __matmul__ = multiply
+
+    def close(self) -> Result:
+        """Lets the job end, and returns its result."""
+        if self in open_solvers:
+            with self._turn():
+                try:
+                    if not self.job.done():
+                        self._send(b"")
+                    with contextlib.suppress(KeyError):
+                        self._answer()
+                finally:
+                    self._cancel()
+        return self.job.result()
+
+    def __enter__(self: Self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *details: object) -> None:
+        if kind is None and self in open_solvers:
+            self.close()
+        self._cancel()
+
+    def _cancel(self) -> None:
+        open_solvers.pop(self, None)
+        with contextlib.suppress(Error):
+            self.job.cancel()
+
+    def _apply(self, verb: int, operand: "ArrayLike") -> "NDArray[Any]":
+        import numpy
+
+        if isinstance(operand, numpy.ma.MaskedArray) and operand.mask.any():
+            raise ValueError("the array has masked entries; fill them first")
+        given = numpy.asarray(operand)
+        if given.ndim not in (1, 2) or len(given) != self.shape[0] or given.size == 0:
+            raise ValueError(f"an array of shape {given.shape} does not fit a matrix of shape {self.shape}")
+        columns = given.reshape(len(given), -1)
+        if given.dtype.kind == "c" and self.dtype.kind != "c":
+            real, imaginary = numpy.hsplit(self._apply(verb, numpy.hstack([columns.real, columns.imag])), 2)
+            return numpy.reshape(real + 1j * imaginary, given.shape)
+        entries = columns.astype(self.dtype, casting="same_kind", copy=False).tobytes("F")
+        with self._turn():
+            self._send(HEAD.pack(verb, self.dtype.itemsize, *columns.shape, 0) + entries)
+            answer = self._answer()
+        is_refused, _, _, _, error = HEAD.unpack_from(answer)
+        if is_refused:
+            raise Refused(answer[HEAD.size:].decode())
+        self.error = error
+        return numpy.frombuffer(answer, self.dtype, offset=HEAD.size).reshape(given.shape, order="F").copy("F")
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[None]:
+        with self._lock:
+            if open_solvers.pop(self, True):
+                raise Closed("this Solver has been closed, or its Cluster has been shut down")
+            open_solvers[self] = None
+            if self._has_given_way:
+                self.job.resume()
+                self._has_given_way = False
+            yield
+            self._used_at = time.monotonic()
+
+    def _send(self, request: bytes) -> None:
+        # One that was interrupted may have arrived, so no other can have its number.
+        for each in [request] if self._unconfirmed is None else [self._unconfirmed, request]:
+            self._unconfirmed = each
+            try:
+                self.job.send(f"request-{self._sent + 1}", each)
+            except Refused:
+                self._unconfirmed = None
+                raise
+            self._sent, self._unconfirmed = self._sent + 1, None
+
+    def _answer(self) -> bytes:
+        return self.job.read(f"answer-{self._sent}")
+
+    def _give_way(self) -> bool:
+        if not self._lock.acquire(blocking=False):
+            return False
+        try:
+            if self._has_given_way or self.job.done() or time.monotonic() < self._used_at + IDLE_SECONDS:
+                return False
+            self._has_given_way = True
+            with contextlib.suppress(Error):
+                self.job.hold()
+            return True
+        finally:
+            self._lock.release()
