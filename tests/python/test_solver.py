@@ -94,6 +94,7 @@ class ServiceTest(SolverTest):
         cluster = self.cluster()
         meshio.write("sphere.msh", sphere(3), file_format="gmsh")
         self.assertRaisesRegex(troth.JobFailed, "resonance", troth.bem.factor, cluster, "sphere.msh", frequency=756)
+        self.assertRaisesRegex(troth.JobFailed, "point 0 is not finite", self.own_kernel, cluster, np.full(3, np.inf))
         singular = self.own_kernel(cluster, np.arange(150.0).reshape(50, 3).repeat(2, axis=0))
         self.assertRaisesRegex(troth.Refused, "singular", singular.solve, np.arange(100))
 

@@ -1,6 +1,6 @@
 // Answers requests for solves and products that come as messages; docs/python.md has their format.
 //
-// Each turn ends in a tail call and keeps nothing, so neither the memory nor a restore grows with the
+// Each turn spawns the next and keeps nothing, so neither the memory nor a restore grows with the
 // requests.
 #pragma once
 
@@ -17,12 +17,17 @@ class Service {
   static troth::future<std::uint32_t> start(const troth::future<Proved<Op>>& proved,
                                             const troth::future<Clusters>& clusters) {
     const Turn first{proved, clusters};
-    return troth::spawn<reply>(first, troth::spawn<greet>(proved));
+    Ending ending;
+    auto requests = ending.get_future();
+    troth::spawn<reply>(first, std::move(ending), troth::spawn<greet>(proved));
+    return requests;
   }
 
  private:
   using T = typename Op::Scalar;
   using Letter = troth::buffer<char>;
+  // Each turn hands it on. A forwarded result would leave a task behind whenever the loop changed machines.
+  using Ending = troth::promise<std::uint32_t>;
 
   static constexpr std::uint32_t answered = 0;
   static constexpr std::uint32_t refused = 1;
@@ -55,14 +60,16 @@ class Service {
   }
 
   // It takes the answer's value, so that an error there fails the job, and leaves no client waiting.
-  static troth::future<std::uint32_t> reply(Turn turn, const Letter& answer) {
+  static void reply(Turn turn, Ending ending, const Letter& answer) {
     troth::emit("answer-" + std::to_string(turn.number++), answer);
-    return troth::spawn<take_request>(turn, troth::receive("request-" + std::to_string(turn.number)));
+    troth::spawn<take_request>(turn, std::move(ending),
+                               troth::receive("request-" + std::to_string(turn.number)));
   }
 
-  static troth::future<std::uint32_t> take_request(const Turn& turn, const Letter& request) {
-    if (request.empty()) return troth::ready(turn.number - 1);
-    return troth::spawn<reply>(turn, troth::spawn<carry_out>(turn.proved, turn.clusters, request));
+  static void take_request(const Turn& turn, Ending ending, const Letter& request) {
+    if (request.empty()) return ending.set_value(turn.number - 1);
+    troth::spawn<reply>(turn, std::move(ending),
+                        troth::spawn<carry_out>(turn.proved, turn.clusters, request));
   }
 
   static bool is_finite(const Matrix<T>& matrix) {
