@@ -94,6 +94,7 @@ struct Shape {
   std::uint32_t workers = 1;
   std::uint32_t domains = 1;
   std::uint64_t domain_memory_bytes = 0;
+  std::uint64_t domain_share_bytes = 0;  // as Launch::share_bytes
   bool crowded = false;
 };
 

@@ -31,6 +31,7 @@ enum class Inquiry : std::uint8_t {
   demand,
   offer,
   force,
+  evict,
   // A checkpoint: checkpoint/checkpointer.hpp.
   arm,
   drain,

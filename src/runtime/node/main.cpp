@@ -22,6 +22,7 @@
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/process_host.hpp"
+#include "runtime/store/memory_disk.hpp"
 #include "runtime/store/scratch_disk.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
@@ -79,6 +80,7 @@ launch::Launch read_launch() {
 
 // Not /tmp, which is often in memory.
 std::shared_ptr<Disk> disk_of(const launch::Launch& launch) {
+  if (lies_in_memory(launch.checkpoint_dir)) return std::make_shared<MemoryDisk>(launch);
   if (!launch.checkpoint_dir.empty())
     return std::make_shared<LocalDisk>(launch.checkpoint_dir, launch::spare_disk_bytes);
   const char* const chosen = std::getenv("TMPDIR");
@@ -112,6 +114,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.bundles = std::make_shared<LocalDisk>(launch.result_dir, launch::spare_disk_bytes);
   attempt.envelopes = std::make_shared<LocalDisk>(launch.result_dir);
   attempt.envelope_prefix = launch.control_fd >= 0 ? launch::envelope_prefix : draft_prefix();
+  attempt.job_width = std::max(launch.job_width, 1U);
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
   if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;
@@ -155,7 +158,7 @@ struct Processes {
 
 // Returns the process of every node, this one first.
 std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups,
-                              LibraryCensus* libraries, const OpenFiles& files) {
+                              const NumaLayout& numa, LibraryCensus* libraries, const OpenFiles& files) {
   std::vector<pid_t> nodes{getpid()};
   (void)std::fflush(nullptr);
   for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
@@ -174,7 +177,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
     files.separate();
     if (wakeups.can_fence()) wakeups.allow_fences();
-    Threads threads(domain, wakeups, nullptr, launch.crowded);
+    Threads threads(domain, wakeups, numa, nullptr, launch.crowded);
     threads.start_workers(node);
     if (libraries != nullptr) libraries->serve(census_socket);
     threads.join_workers();
@@ -215,6 +218,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   if (attempt.checkpoints) wakeups.allow_fences();
   const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape, attempt.topology.domains()),
                                 shape.nodes > 1);
+  const NumaLayout numa(allowed_cpus(), shape.nodes * shape.workers);
+  numa.interleave(mapping.bytes());
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
   const ProcessDomain process_domain(domain);
@@ -227,7 +232,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
   }
   const std::vector<pid_t> nodes =
-      forks ? fork_nodes(launch, domain, wakeups, libraries.get(), processes.files) : std::vector{getpid()};
+      forks ? fork_nodes(launch, domain, wakeups, numa, libraries.get(), processes.files)
+            : std::vector{getpid()};
 
   const char* const reshaped = processes.has_one_node ? " nodes=joined" : "";
   const std::string own_identity = launch.control_fd >= 0 ? identity() + reshaped + input_fingerprint() : "";
@@ -242,7 +248,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   };
   ProcessHost host(launch, domain, libraries.get());
   Agent agent(domain, host, make_transport, options);
-  Threads threads(domain, wakeups, &agent, launch.crowded);
+  Threads threads(domain, wakeups, numa, &agent, launch.crowded);
   host.watch(threads, nodes, own_identity);
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();
