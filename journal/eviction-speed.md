@@ -28,7 +28,8 @@ One node of 32 workers on a quiet EPYC virtual machine, once each unless two are
 
 - **The aim is missed.** With all three changes, 131,072 unknowns took 13.2 s, although the time in tasks fell from 348 to 308 core-seconds. 1,048,576 took 133 s and 10,376 MiB when roomy.
   In half of that it had not ended after 200 s, with four fifths of the cores idle. In that build the producers' level rose only once half a budget had been read back, which may be the cause.
-  From 256 MiB up it now rises at the first eviction, as in the table's runs. That has not been timed.
+  From 256 MiB up it now rises at the first eviction, as in the table's runs. It then took 175 s, or **1.32 times**, with the same digest, and read 72 GiB back.
+  That was one run, of a later commit than the roomy one. Jobs on several machines never raise the level, and may idle in the same way.
 - A job must stall several times before new values may go. At 32,768 unknowns that idled the workers for 0.9 of 2.85 s, against a roomy 1.35.
 - At 524,288, workers idled for 114 to 133 core-seconds with nothing held, against 10 when roomy. The cause is not known.
 - Reads are not batched, and victims go by age and not by their readers' priority. No disk slower than the page cache has been timed.
