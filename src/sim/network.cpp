@@ -171,7 +171,7 @@ class Network::Card final : public rma::Transport {
   // Sends one packet, to the peer with the most urgent chain and, among equals, the longest wait.
   void transmit() {
     const Instant now = timeline_.now();
-    if (sending_until_ > now) return transmit_at(sending_until_);
+    if (sending_until_ > now && !model_.has_one_queue) return transmit_at(sending_until_);
     const auto ready_at = [&](const auto& entry) {
       return entry.second.released ? std::max(now, has_room_at(entry.first)) : Instant::max();
     };
@@ -201,19 +201,20 @@ class Network::Card final : public rma::Transport {
     traffic_.least_round_trip = 2 * (model_.latency + 2 * model_.packet_cost);
     use_cpu(bytes);
 
-    sending_until_ = now + cost_of(bytes);
-    transmit_at(sending_until_);
+    const Instant leaves = std::max(sending_until_, now);
+    sending_until_ = leaves + cost_of(bytes);
+    transmit_at(model_.has_one_queue ? now : sending_until_);
     Instant arrival = reach(to) + model_.packet_cost;
-    if (model_.pipes) arrival = through_pipe(to, bytes, arrival);
+    if (model_.pipes) arrival = through_pipe(to, bytes, leaves, arrival);
     timeline_.at(
         network_.after_stall(to, arrival),
         [target = network_.cards_[to], bytes, ended = std::move(ended)] { target->receive(bytes, ended); });
   }
 
   // Delays a packet that would have arrived at `arrival`. A pipe keeps its packets in order.
-  Instant through_pipe(Peer to, std::size_t bytes, Instant arrival) {
+  Instant through_pipe(Peer to, std::size_t bytes, Instant leaves, Instant arrival) {
     Pipe& pipe = pipes_[to];
-    pipe.free_at = std::max(pipe.free_at, timeline_.now()) + pipe_time(to, bytes);
+    pipe.free_at = std::max(pipe.free_at, leaves) + pipe_time(to, bytes);
     arrival += pipe.free_at - timeline_.now() + network_.dice_.exponential(model_.mean_jitter);
     if (network_.are_far(self_, to)) arrival += model_.pipes->far_extra_latency;
     return pipe.last_arrival = std::max(pipe.last_arrival, arrival);
@@ -231,9 +232,10 @@ class Network::Card final : public rma::Transport {
 
   void receive(std::size_t bytes, const std::vector<FlightPointer>& chains) {
     use_cpu(bytes);
-    receiving_until_ = std::max(receiving_until_, timeline_.now()) + cost_of(bytes);
+    Instant& busy_until = model_.has_one_queue ? sending_until_ : receiving_until_;
+    busy_until = std::max(busy_until, timeline_.now()) + cost_of(bytes);
     for (const FlightPointer& chain : chains) {
-      deliver(receiving_until_ + std::exchange(chain->extra_delay, {}) + network_.mishap(), chain);
+      deliver(busy_until + std::exchange(chain->extra_delay, {}) + network_.mishap(), chain);
     }
   }
 

@@ -18,7 +18,7 @@ void choose_kind(Settings& settings, const std::string& kind) {
   settings.wake_time = 40us;
   settings.commit_time = 20ms;
   settings.copies_take_time = true;
-  if (kind == "virtual" || kind == "noisy" || kind == "shared") {
+  if (kind == "virtual" || kind == "noisy" || kind == "shared" || kind == "tunnelled") {
     settings.speed_spread = 0.4;
     settings.network = {.latency = 750us,
                         .mean_jitter = 750us,
@@ -35,10 +35,21 @@ void choose_kind(Settings& settings, const std::string& kind) {
       // Stalls take the place of some of the jitter.
       settings.network.mean_jitter = 420us;
       settings.network.stalls.share = 0.066;
-    } else if (kind == "shared") {
+    } else if (kind != "virtual") {
       settings.network.pipes = {.near_bytes_per_nanosecond = 0.1, .buffer_bytes = 256 << 10};
       settings.network.stalls = {
           .share = 0.012, .spread = 4, .mean = 2500us, .noisy_factor = 5, .spell = 8s, .stops_tasks = true};
+    }
+    if (kind == "tunnelled") {
+      // The link's queue takes the place of some of the jitter, and of the pair's limit.
+      NetworkModel& network = settings.network;
+      network.has_one_queue = true;
+      network.latency = 650us;
+      network.mean_jitter = 500us;
+      network.bytes_per_nanosecond = 0.7;
+      network.packet_cost = 20us;
+      network.pipes = {.near_bytes_per_nanosecond = 0.14, .buffer_bytes = 2 << 20};
+      settings.speed_spread = 0.2;
     }
   } else if (kind == "ethernet") {
     settings.network = {.latency = 20us,
@@ -60,7 +71,7 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
       .add_option_function<std::string>(
           "--cluster", [&settings](const std::string& kind) { choose_kind(settings, kind); },
           "The machines and their network; the options below change single figures")
-      ->check(CLI::IsMember({"virtual", "noisy", "shared", "ethernet", "rdma"}));
+      ->check(CLI::IsMember({"virtual", "noisy", "shared", "tunnelled", "ethernet", "rdma"}));
   command.add_option("--machines", settings.domains, "Domains")->check(CLI::Range(1, 4000));
   command.add_option("--nodes", settings.shape.nodes, "Nodes on each machine")->check(CLI::Range(1, 64));
   command.add_option("--workers", settings.shape.workers, "Workers on each node")->check(CLI::Range(1, 256));

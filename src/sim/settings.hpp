@@ -20,6 +20,8 @@ struct NetworkModel {
   Duration mean_jitter{};   // added to it, exponentially distributed; a pair's packets stay in order
   double bytes_per_nanosecond = 12.5;
   Duration packet_cost = 2us;  // at each end
+  // A link serves both directions from one queue, in which no packet passes another.
+  bool has_one_queue = false;
   // If set, each pair of domains also has a pipe of its own. Those between zones are slower and longer.
   struct Pipes {
     double near_bytes_per_nanosecond = 0;
