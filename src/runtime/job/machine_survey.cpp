@@ -2,7 +2,7 @@
 
 #include <cmath>
 #include <cstring>
-#include <set>
+#include <map>
 
 namespace troth::runtime {
 namespace {
@@ -145,7 +145,10 @@ Answer MachineSurvey::own_answer() {
   Answer answer{.items = in_words(out)};
   const bool places = domain_.peer_loads.places_afar.load(relaxed) || domain_.bindings.in_use();
   answer.sums[domains_that_place] = places ? 1 : 0;
-  answer.sums[domains_that_worked] = busy_.seen != busy_before ? 1 : 0;
+  // A job may begin with one long task, and is ranked meanwhile.
+  const bool worked =
+      busy_.seen != busy_before || (domain_.bindings.in_use() && !domain_.scheduler.all_asleep());
+  answer.sums[domains_that_worked] = worked ? 1 : 0;
   return answer;
 }
 
@@ -167,18 +170,15 @@ void MachineSurvey::on_answer(const Answer& answer) {
   next_wave_ = has_news_ || (had_news && !verdicts_.empty()) ? domain_.clock.now() : next_reports_;
 }
 
-// A fresh ranking would give what is due soon to machines that are busy with restored places of the other
-// tier.
-void MachineSurvey::resume_seats() {
-  std::set<std::uint32_t> holders;
+std::vector<std::uint32_t> MachineSurvey::later_places() const {
+  std::map<std::uint32_t, std::uint32_t> by_logical_machine;
   for (const Binding& binding : domain_.bindings.all()) {
-    if (static_cast<Tier>(binding.tier) == Tier::later) holders.insert(binding.logical);
+    if (static_cast<Tier>(binding.tier) == Tier::later) ++by_logical_machine[binding.logical];
   }
-  std::vector<DomainIndex> later;
-  for (DomainIndex index = 0; index < domain_.attempt.topology.domains(); ++index) {
-    if (holders.contains(domain_.logical_machines.occupied_by(index))) later.push_back(index);
-  }
-  choice_->resume(std::move(later));
+  std::vector<std::uint32_t> places(domain_.attempt.topology.domains());
+  for (DomainIndex index = 0; index < places.size(); ++index)
+    places[index] = by_logical_machine[domain_.logical_machines.occupied_by(index)];
+  return places;
 }
 
 void MachineSurvey::choose(std::span<const MachineReport> reports, const Answer& answer) {
@@ -186,7 +186,9 @@ void MachineSurvey::choose(std::span<const MachineReport> reports, const Answer&
   probing_ = answer.sums[domains_that_place] != 0 && answer.sums[domains_that_worked] != 0;
   if (!probing_) return;
   const bool resumes = std::exchange(resumes_, false) && domain_.bindings.in_use();
-  if (resumes) resume_seats();
+  // Those of the first surveys will be bound afresh.
+  if (surveys_to_rebind_ == 0 && choice_->has_room_to_choose()) choice_->note_held(later_places());
+  if (resumes) choice_->resume();
   has_news_ = choice_->update(reports) || resumes;
   if (surveys_to_rebind_ == 0 || !domain_.bindings.in_use()) return;
   if (--surveys_to_rebind_ != 0) {

@@ -42,7 +42,8 @@ class MachineSurvey {
   [[nodiscard]] MachineReport own_report();
   [[nodiscard]] Answer own_answer();
   void on_answer(const Answer& answer);
-  void resume_seats();
+  // How many places that are due later are bound to each domain.
+  [[nodiscard]] std::vector<std::uint32_t> later_places() const;
   void choose(std::span<const MachineReport> reports, const Answer& answer);
 
   Domain& domain_;

@@ -40,9 +40,11 @@ constexpr int reports_after_resuming = 4;
 constexpr double unlike_to_begin = 0.4;
 constexpr double unlike_to_go_on = 0.15;
 // Neighbouring places should share their peers' connections and copies, so a seat is not lost to noise.
-constexpr double later_tenure = 0.9;
-// A machine that moves up keeps its places that are due later, and their load.
-constexpr double soon_tenure = 0.75 * later_tenure;
+constexpr double tenure = 0.9;
+// A machine that moves up keeps its places that are due later, and their load. It must be this much better.
+constexpr double holder_handicap = 0.5;
+// Some hosts hold up a machine's packets and not its threads.
+constexpr double round_trip_weight = 1.0 / 16;
 
 double median(std::vector<double> values, double otherwise) {
   if (values.empty()) return otherwise;
@@ -73,11 +75,16 @@ std::vector<DomainIndex> reseat(std::span<const DomainIndex> before, std::span<c
 MachineChoice::MachineChoice(std::size_t machines)
     : machines_(machines), shares_(machines), has_room_(machines >= fewest_machines_to_choose) {}
 
-void MachineChoice::resume(std::vector<DomainIndex> later) {
+void MachineChoice::note_held(std::span<const std::uint32_t> places) {
+  const double most = std::max(std::ranges::max(places), 1U);
+  for (std::size_t index = 0; index < places.size(); ++index) machines_[index].held = places[index] / most;
+}
+
+void MachineChoice::resume() {
   std::vector<DomainIndex> soon;
-  for (DomainIndex index = 0; index < machines_.size(); ++index) {
-    if (std::ranges::count(later, index) == 0) soon.push_back(index);
-  }
+  std::vector<DomainIndex> later;
+  for (DomainIndex index = 0; index < machines_.size(); ++index)
+    (machines_[index].held != 0 ? later : soon).push_back(index);
   if (later.empty() || static_cast<double>(soon.size()) < soon_part * static_cast<double>(machines_.size()))
     return;
   seats_ = {std::move(soon), std::move(later)};
@@ -115,15 +122,15 @@ void MachineChoice::estimate(std::span<const MachineReport> reports) {
       machine.lateness += (report.late_nanoseconds - machine.lateness) *
                           std::max(1 / ++machine.lateness_reports, least_lateness_weight);
     }
+    machine.round_trip =
+        report.round_trip_nanoseconds != 0 ? report.round_trip_nanoseconds : usual_round_trip;
     machine.in_play = machine.in_play || report.busy != 0;
     if (!machine.in_play) continue;
     // The tiers run different tasks, whose times then say nothing about the machines.
     machine.slowness = report.task_nanoseconds != 0 && !has_tiers() ? report.task_nanoseconds / usual_task
                                                                     : std::pow(machine.slowness, recall);
     // A round trip is the sum of a part for each end.
-    const double round_trip =
-        report.round_trip_nanoseconds != 0 ? report.round_trip_nanoseconds : usual_round_trip;
-    const double delay = std::max(round_trip - usual_round_trip / 2, usual_round_trip / 4) +
+    const double delay = std::max(machine.round_trip - usual_round_trip / 2, usual_round_trip / 4) +
                          tasks_a_crossing * usual_task * machine.slowness + 1;
     machine.delay += (delay - machine.delay) * (machine.delay == 0 ? 1 : weight);
     in_play_.push_back(index);
@@ -160,17 +167,23 @@ bool MachineChoice::finds_room(std::span<const MachineReport> reports) const {
          busy < static_cast<double>(reports.size()) * (has_tiers() ? most_busy_to_go_on : most_busy_to_begin);
 }
 
+void MachineChoice::rank_for(Tier tier, std::span<DomainIndex> candidates) const {
+  std::vector<double> scores;
+  scores.reserve(machines_.size());
+  for (const Machine& machine : machines_) {
+    const double handicap = tier == Tier::soon ? holder_handicap * machine.held : 0;
+    scores.push_back((machine.lateness + round_trip_weight * machine.round_trip) * (1 + handicap));
+  }
+  for (const DomainIndex index : seats(tier)) scores[index] *= tenure;
+  std::ranges::stable_sort(candidates, {}, [&](DomainIndex index) { return scores[index]; });
+}
+
 MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> reports) const {
-  std::vector<double> scores(machines_.size());
   std::vector<DomainIndex> ranked;
   for (DomainIndex index = 0; index < machines_.size(); ++index) {
     if (machines_[index].lateness_reports < reports_needed_) return seats_;
-    scores[index] = machines_[index].lateness;
     if (!machines_[index].dropped) ranked.push_back(index);
   }
-  for (const DomainIndex index : seats(Tier::soon)) scores[index] *= soon_tenure;
-  for (const DomainIndex index : seats(Tier::later)) scores[index] *= later_tenure;
-  std::ranges::stable_sort(ranked, {}, [&](DomainIndex index) { return scores[index]; });
 
   // A tier that is too busy grows by a machine at a time, and shrinks again with room to spare.
   const auto size_for = [&](std::span<const DomainIndex> tier, double part, double most_busy) {
@@ -183,6 +196,8 @@ MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> 
   const std::size_t soon = size_for(seats_[0], soon_part, most_busy_soon);
   const std::size_t later = size_for(seats_[1], later_part, most_busy_later);
   const std::size_t end = std::min(soon + later, ranked.size());
+  rank_for(Tier::soon, ranked);
+  rank_for(Tier::later, std::span(ranked).subspan(soon));
 
   const auto lateness = [&](DomainIndex index) { return machines_[index].lateness; };
   const double quiet = mean_of(std::span(ranked).first(soon), lateness);

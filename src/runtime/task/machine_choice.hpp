@@ -33,8 +33,10 @@ class MachineChoice {
  public:
   explicit MachineChoice(std::size_t machines);
 
-  // Begins with these seats for what is due later, and the others for what is due soon, if those are enough.
-  void resume(std::vector<DomainIndex> later);
+  // Takes, for each machine, how many places that are due later are bound to it.
+  void note_held(std::span<const std::uint32_t> places);
+  // Begins with those that hold some in the second tier, and the others in the first, if they are enough.
+  void resume();
   void unseat_all() { seats_ = {}; }
   // Takes a report for each machine. Returns true if a share or a seat changed.
   bool update(std::span<const MachineReport> reports);
@@ -54,6 +56,8 @@ class MachineChoice {
     double delay = 0;     // nanoseconds that a chain spends on its way through
     double lateness = 0;
     double lateness_reports = 0;
+    double round_trip = 0;
+    double held = 0;  // its places that are due later, over those of the machine with most
   };
   using Seats = std::array<std::vector<DomainIndex>, 2>;
 
@@ -61,6 +65,7 @@ class MachineChoice {
   void estimate(std::span<const MachineReport> reports);
   void drop_crippled(std::span<const MachineReport> reports);
   [[nodiscard]] bool finds_room(std::span<const MachineReport> reports) const;
+  void rank_for(Tier tier, std::span<DomainIndex> candidates) const;
   [[nodiscard]] Seats choose_seats(std::span<const MachineReport> reports) const;
   bool choose_shares(std::span<const MachineReport> reports);
   [[nodiscard]] std::uint8_t share_for_speed(std::size_t index, const MachineReport& report,

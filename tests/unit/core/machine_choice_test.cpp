@@ -39,6 +39,12 @@ std::set<DomainIndex> from_to(DomainIndex begin, DomainIndex end) {
   return {numbers.begin(), numbers.end()};
 }
 
+std::vector<std::uint32_t> held_by(DomainIndex begin, DomainIndex end, std::size_t machines) {
+  std::vector<std::uint32_t> places(machines);
+  std::fill(places.begin() + begin, places.begin() + end, 60);
+  return places;
+}
+
 bool has_seats_after(const std::vector<MachineReport>& reports) {
   MachineChoice choice(reports.size());
   choice.update(reports);
@@ -100,10 +106,32 @@ TEST(MachineChoice, AfterARestoreWhatIsDueSoonKeepsOffMachinesThatHoldTheRest) {
   for (DomainIndex index = 8; index < 16; ++index)
     reports[index].late_nanoseconds = index < 14 ? 170'000 : 900'000;
   MachineChoice choice(reports.size());
-  choice.resume({0, 1, 2, 3, 4, 5, 6, 7});
+  choice.note_held(held_by(0, 8, 16));
+  choice.resume();
   for (int survey = 0; survey < 8; ++survey) choice.update(reports);
   EXPECT_EQ(seated(choice, Tier::soon), from_to(8, 14));
   EXPECT_EQ(seated(choice, Tier::later), from_to(0, 8));
+}
+
+TEST(MachineChoice, AMachineThatHoldsLaterPlacesMovesUpOnlyIfFarQuieter) {
+  for (const std::uint32_t late : {450'000, 2'000'000}) {
+    std::vector<MachineReport> reports = graded(32, mostly_idle);
+    MachineChoice choice(reports.size());
+    choice.update(reports);
+    choice.note_held(held_by(12, 28, 32));
+    reports[12].late_nanoseconds = 250'000;
+    reports[11].late_nanoseconds = late;
+    for (int survey = 0; survey < 100; ++survey) choice.update(reports);
+    EXPECT_EQ(seated(choice, Tier::soon).contains(12), late > millisecond);
+  }
+}
+
+TEST(MachineChoice, WhatIsDueSoonAvoidsAMachineWhosePacketsAloneAreLate) {
+  std::vector<MachineReport> reports = graded(32, mostly_idle);
+  reports[9].round_trip_nanoseconds = 4 * millisecond;
+  MachineChoice choice(reports.size());
+  choice.update(reports);
+  EXPECT_TRUE(seated(choice, Tier::later).contains(9));
 }
 
 TEST(MachineChoice, ABusyTierGetsMoreSeats) {
