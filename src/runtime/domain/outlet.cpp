@@ -27,7 +27,8 @@ rma::Delivery Outlet::paced(std::int64_t priority) const {
   const bool hurries = patience == Duration{} ||
                        priority < domain.uplink.top_priority.load(std::memory_order_relaxed) ||
                        domain.scheduler.idle_workers() != 0;
-  return {.priority = priority, .patience = hurries ? Duration{} : patience};
+  const Duration spare = domain.uplink.frontier.patience_for(priority, domain.clock);
+  return {.priority = priority, .patience = std::max(spare, hurries ? Duration{} : patience)};
 }
 
 std::uint64_t Outlet::random() {

@@ -4,6 +4,8 @@
 #include <deque>
 #include <vector>
 
+#include "runtime/domain/frontier.hpp"
+#include "runtime/domain/hastened_readers.hpp"
 #include "runtime/domain/shared_buffers.hpp"
 #include "runtime/domain/topic.hpp"
 
@@ -43,6 +45,8 @@ struct Uplink {
   // Tasks and sets whose bulks wait at their senders for room here, by the parity of their epoch.
   std::array<std::atomic<std::uint32_t>, 2> deferred_in{};
   std::atomic<bool> withholds_credit{false};
+  alignas(64) Frontier frontier;
+  alignas(64) HastenedReaders hastened;
 
   [[nodiscard]] bool has_rounds() const {
     return longest_round.load(std::memory_order_relaxed) != Duration{};

@@ -26,6 +26,7 @@ enum class Topic : std::uint8_t {
   release,          // lists windows whose weights may have reached zero
   relayed_release,  // weight on its way up the tree
   wanted,           // a home that may be dormant has a reader
+  hastened,         // a reader that has attached is now more urgent
   relay_opened,
   relay_unused,
   vacated,      // leased windows that may be used again

@@ -139,6 +139,7 @@ void Agent::measure_network(Instant now) {
   const bool slow = traffic.least_round_trip > rma::long_round_trip;
   if (uplink.slow.load(std::memory_order_relaxed) != slow) uplink.slow.store(slow, std::memory_order_relaxed);
   if (rounds_.is_due(now)) {
+    uplink.frontier.set_round_trip(slow ? traffic.least_round_trip : Duration{});
     // A program that gives priorities has values that must not wait.
     const bool may_wait = slow && !domain_.peer_loads.has_priorities.load(std::memory_order_relaxed);
     const Duration longest = rounds_.choose(now, {uplink.total(&rma::Port::puts), traffic.bytes_received},

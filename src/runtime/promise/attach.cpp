@@ -6,6 +6,8 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::chrono::milliseconds leave_patience{5};
+// A relay costs three more trips, and may be a machine that stalls.
+constexpr std::uint32_t most_urgent_readers = 2 * Overlay::radix;
 
 // The last steps of every attach. `ordinal` is how many came before this reader.
 void join(rma::Chain& chain, WindowId window, std::uint64_t seed, const RemoteReader& me,
@@ -82,11 +84,35 @@ void post_attach(ThreadContext& context, Cell& proxy, std::optional<std::int64_t
   const RemoteReader me{attach.priority, domain.cells.slot_of(proxy), domain.index};
   rma::Chain chain;
   if (source == home) {
-    join_home(chain, proxy, attach, me, directory.overlay().direct_readers());
+    const Frontier& frontier = domain.uplink.frontier;
+    const bool is_due =
+        frontier.is_live(domain.clock) && frontier.patience_for(attach.priority, domain.clock) == Duration{};
+    join_home(chain, proxy, attach, me,
+              std::max(directory.overlay().direct_readers(), is_due ? most_urgent_readers : 0));
   } else {
     join_relay(chain, proxy, attach, me);
   }
   outlet.post(source, chain, outlet.paced(attach.priority));
+}
+
+// An attach has the priority of the first task that waited, which may have far more time than a later one.
+void hasten(ThreadContext& context, Cell& proxy, std::int64_t priority) {
+  const Domain& domain = context.domain();
+  const auto patience = [&](std::int64_t of) {
+    return domain.uplink.frontier.patience_for(of, domain.clock);
+  };
+  LockedLink link = Directory(context).lock(proxy);
+  if (priority >= link->priority || link->is_subscribed || 2 * patience(priority) >= patience(link->priority))
+    return;
+  link->priority = priority;
+  // The thread that attaches may not have chosen its source yet.
+  const Peer home = proxy.locator.domain;
+  const Peer source = link->by_tree ? link->peer : home;
+  link.unlock();
+  rma::Chain chain;
+  chain.notify(
+      {tag_of(Topic::hastened, domain.cells.slot_of(proxy)), {static_cast<std::uint64_t>(priority)}});
+  context.outlet().post(source, chain, context.outlet().paced(priority));
 }
 
 }  // namespace
@@ -94,7 +120,10 @@ void post_attach(ThreadContext& context, Cell& proxy, std::optional<std::int64_t
 // Only the end of an attach clears `wanted`, under the cell's lock and after it has woken the list. So a
 // waiter that has joined the list and then finds the flag raised will be woken.
 void attach_proxy(ThreadContext& context, Cell& proxy, std::int64_t priority) {
-  if (proxy.wanted.load()) return;
+  if (proxy.wanted.load()) {
+    if (context.domain().uplink.frontier.priority() != 0) hasten(context, proxy, priority);
+    return;
+  }
   {
     const std::lock_guard hold(proxy.lock);
     if (proxy.value != nullptr || proxy.wanted.exchange(true)) return;

@@ -112,7 +112,8 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   }
   const auto header = message.in.get<ValueHeader>();
   domain.cut.enter(header.epoch);
-  const auto [ordinal, progress, late, unused] = message.words;
+  const auto [ordinal, progress, late, frontier] = message.words;
+  if (frontier != 0) domain.uplink.frontier.advance(static_cast<std::int64_t>(frontier), domain.clock);
   if (late == 0) flow.thread().attached_early.add(1);
 
   Directory directory(flow);
@@ -191,6 +192,9 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
       return Directory(flow).on_relayed_release(message);
     case Topic::wanted:
       return Directory(flow).on_wanted(message);
+    case Topic::hastened:
+      return flow.domain().uplink.hastened.note(message.from, message.subject,
+                                                static_cast<std::int64_t>(message.words[0]));
     case Topic::relay_opened:
       return on_relay_opened(flow, message);
     case Topic::relay_unused:

@@ -126,16 +126,21 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
 
   // A reader keeps the window until it has the value, so these bytes need no receipt.
   std::uint64_t ordinal = 0;
+  Uplink& uplink = domain_.uplink;
+  const auto frontier = static_cast<std::uint64_t>(uplink.frontier.priority());
   visit_readers(context_, window[Field::waiting].exchange(rma::closed_list), [&](const RemoteReader& reader) {
     rma::Chain chain;
     // The setter has a copy, unless it has evicted it. If there are handles it must still take their shares.
     if (reader.domain == setter && bulk != 0 && value.handle_count == 0) {
       chain.notify({tag_of(Topic::recheck, reader.subject), {is_evictable(value) ? 1U : 0U}});
     } else {
-      chain.deliver({tag_of(Topic::value, reader.subject), {ordinal++, pulled ? progress : 0}}, image.source,
-                    value_extent);
+      chain.deliver({tag_of(Topic::value, reader.subject), {ordinal++, pulled ? progress : 0, 0, frontier}},
+                    image.source, value_extent);
     }
-    outlet.post(reader.domain, chain, outlet.paced(reader.priority));
+    const std::int64_t priority = frontier != 0
+                                      ? uplink.hastened.take(reader.domain, reader.subject, reader.priority)
+                                      : reader.priority;
+    outlet.post(reader.domain, chain, outlet.paced(priority));
   });
 }
 

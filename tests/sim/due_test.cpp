@@ -1,0 +1,98 @@
+// Programs that say what is due now.
+#include "scenario.hpp"
+
+namespace troth::sim {
+namespace {
+
+Settings far_apart(std::uint32_t domains) {
+  return {.domains = domains, .shape = {1, 2}, .network = {.latency = 1ms}};
+}
+
+hints due_at(std::uint64_t priority, std::uint64_t machine) {
+  return {.priority = priority, .place = on_machine(machine), .pinned = true};
+}
+
+constexpr std::uint64_t far_off = 1'000'000;
+
+// Each step of a chain on one machine sends a task to another.
+namespace side_work {
+
+constexpr std::uint64_t steps = 10'000;
+
+void aside() {}
+
+template <std::uint64_t Lead>
+future<std::uint64_t> step(std::uint64_t number) {
+  spend(200us);
+  now_due(static_cast<std::int64_t>(number));
+  if (number == steps) return ready(number);
+  spawn<aside>(due_at(number + Lead, 1));
+  return spawn<step<Lead>>(due_at(number + 1, 0), number + 1);
+}
+template <std::uint64_t Lead>
+future<std::uint64_t> root(const Arguments& /*arguments*/) {
+  return step<Lead>(0);
+}
+template <std::uint64_t Lead>
+std::uint64_t packets() {
+  return run_seeds(1, far_apart(2), program_of<root<Lead>>(steps, 2 * steps + 1))[Probe::packets];
+}
+
+TEST(Due, TasksThatAreFarFromDueSharePackets) { EXPECT_LT(2 * packets<far_off>(), packets<0>()); }
+
+}  // namespace side_work
+
+// Each step makes a value, which `Askers` machines ask for with time to spare. Then the next step, on the
+// machine that is `Stride` further on, waits for it.
+namespace shared_input {
+
+constexpr std::uint64_t steps = 200;
+
+std::uint64_t make(std::uint64_t number) {
+  spend(12ms);
+  return number;
+}
+
+template <bool Tells, std::uint64_t Askers, std::uint64_t Stride>
+struct Chain {
+  static future<std::uint64_t> step(std::uint64_t number) {
+    if (Tells) now_due(static_cast<std::int64_t>(number));
+    if (number == steps) return ready(number);
+    const std::uint64_t here = number * Stride;
+    const future<std::uint64_t> next = spawn<make>(due_at(number, here), number + 1);
+    for (std::uint64_t asker = 1; asker <= Askers; ++asker) prefetch(due_at(far_off, here + asker), next);
+    spend(8ms);
+    return spawn<step>(due_at(number + 1, here + Stride), next);
+  }
+  static future<std::uint64_t> root(const Arguments& /*arguments*/) { return step(0); }
+  static Probes run(const Settings& settings, std::uint64_t seeds = 1) {
+    return run_seeds(seeds, settings, program_of<root>(steps, 2 * steps + 1));
+  }
+};
+
+TEST(Due, AValueDoesNotWaitForHavingBeenAskedForEarly) {
+  const std::uint64_t untold = Chain<false, 1, 1>::run(far_apart(2))[Probe::simulated_us];
+  const std::uint64_t told = Chain<true, 1, 1>::run(far_apart(2))[Probe::simulated_us];
+  EXPECT_LT(told, untold + untold / 50);
+}
+
+TEST(Due, TheChainIsNotSentToARelay) {
+  const std::uint64_t untold = Chain<false, 8, 10>::run(far_apart(20))[Probe::simulated_us];
+  const std::uint64_t told = Chain<true, 8, 10>::run(far_apart(20))[Probe::simulated_us];
+  EXPECT_LT(told, untold - untold / 10);
+}
+
+TEST(Due, ChangesNoResultUnderFaults) {
+  Settings settings = unruly(20);
+  settings.network.latency = 1ms;
+  settings.network.longest_delay = 10ms;
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 100ms;
+  settings.loss = {.at = 1s};
+  EXPECT_EQ((Chain<true, 12, 10>::run(settings, 4)[Probe::restores]), 4);
+}
+
+}  // namespace shared_input
+
+}  // namespace
+}  // namespace troth::sim
