@@ -49,7 +49,7 @@ namespace shared_input {
 constexpr std::uint64_t steps = 200;
 
 std::uint64_t make(std::uint64_t number) {
-  spend(12ms);
+  spend(20ms);
   return number;
 }
 
@@ -61,7 +61,7 @@ struct Chain {
     const std::uint64_t here = number * Stride;
     const future<std::uint64_t> next = spawn<make>(due_at(number, here), number + 1);
     for (std::uint64_t asker = 1; asker <= Askers; ++asker) prefetch(due_at(far_off, here + asker), next);
-    spend(8ms);
+    spend(16ms);
     return spawn<step>(due_at(number + 1, here + Stride), next);
   }
   static future<std::uint64_t> root(const Arguments& /*arguments*/) { return step(0); }
@@ -77,9 +77,9 @@ TEST(Due, AValueDoesNotWaitForHavingBeenAskedForEarly) {
 }
 
 TEST(Due, TheChainIsNotSentToARelay) {
-  const std::uint64_t untold = Chain<false, 8, 10>::run(far_apart(20))[Probe::simulated_us];
-  const std::uint64_t told = Chain<true, 8, 10>::run(far_apart(20))[Probe::simulated_us];
-  EXPECT_LT(told, untold - untold / 10);
+  const std::uint64_t untold = Chain<false, 8, 10>::run(far_apart(20))[Probe::redirects];
+  const std::uint64_t told = Chain<true, 8, 10>::run(far_apart(20))[Probe::redirects];
+  EXPECT_LT(2 * told, untold);
 }
 
 TEST(Due, ChangesNoResultUnderFaults) {

@@ -26,8 +26,10 @@ constexpr double recall = 0.98;
 // A chain keeps nearly one core busy wherever it is, so with fewer cores its queues matter more than stalls.
 constexpr std::uint32_t fewest_cores_to_choose = 4;
 constexpr std::size_t fewest_machines_to_choose = 9;
-constexpr double soon_part = 3.0 / 8;
-constexpr double later_part = 4.0 / 8;
+constexpr double soon_part = 5.0 / 16;
+constexpr double later_part = 8.0 / 16;
+// Those that are left over stand by for the first tier, and so take no load.
+constexpr std::size_t unused_one_in = 8;
 // Work comes in bursts and its messages take CPU too, so cores run short well before they are always busy.
 constexpr double most_busy_to_begin = 0.5;
 constexpr double most_busy_to_go_on = 0.6;
@@ -195,7 +197,8 @@ MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> 
   };
   const std::size_t soon = size_for(seats_[0], soon_part, most_busy_soon);
   const std::size_t later = size_for(seats_[1], later_part, most_busy_later);
-  const std::size_t end = std::min(soon + later, ranked.size());
+  const std::size_t end =
+      std::min(std::max(soon + later, machines_.size() - machines_.size() / unused_one_in), ranked.size());
   rank_for(Tier::soon, ranked);
   rank_for(Tier::later, std::span(ranked).subspan(soon));
 

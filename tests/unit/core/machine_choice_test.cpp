@@ -68,7 +68,7 @@ std::vector<std::size_t> dropped_after(const std::vector<MachineReport>& reports
 TEST(MachineChoice, SeatsTheQuietestForWhatIsDueSoonAndTheNoisiestForNothing) {
   MachineChoice choice(32);
   EXPECT_TRUE(choice.update(graded(32, mostly_idle)));
-  EXPECT_EQ(seated(choice, Tier::soon), from_to(0, 12));
+  EXPECT_EQ(seated(choice, Tier::soon), from_to(0, 10));
   EXPECT_EQ(seated(choice, Tier::later), from_to(12, 28));
   EXPECT_TRUE(dropped(choice).empty());
   EXPECT_FALSE(choice.update(graded(32, mostly_idle)));
@@ -91,7 +91,7 @@ TEST(MachineChoice, SeatsFollowMachinesThatChange) {
   MachineChoice choice(reports.size());
   for (int survey = 0; survey < 100; ++survey) choice.update(reports);
   std::vector<DomainIndex> expected(choice.seats(Tier::soon).begin(), choice.seats(Tier::soon).end());
-  std::ranges::replace(expected, 2, 12);
+  std::ranges::replace(expected, 2, 10);
   reports[2].late_nanoseconds = 2 * millisecond;
   for (int survey = 0; survey < 15; ++survey) choice.update(reports);
   EXPECT_TRUE(std::ranges::equal(choice.seats(Tier::soon), expected));
@@ -109,7 +109,7 @@ TEST(MachineChoice, AfterARestoreWhatIsDueSoonKeepsOffMachinesThatHoldTheRest) {
   choice.note_held(held_by(0, 8, 16));
   choice.resume();
   for (int survey = 0; survey < 8; ++survey) choice.update(reports);
-  EXPECT_EQ(seated(choice, Tier::soon), from_to(8, 14));
+  EXPECT_EQ(seated(choice, Tier::soon), from_to(8, 13));
   EXPECT_EQ(seated(choice, Tier::later), from_to(0, 8));
 }
 
@@ -120,7 +120,7 @@ TEST(MachineChoice, AMachineThatHoldsLaterPlacesMovesUpOnlyIfFarQuieter) {
     choice.update(reports);
     choice.note_held(held_by(12, 28, 32));
     reports[12].late_nanoseconds = 250'000;
-    reports[11].late_nanoseconds = late;
+    for (const DomainIndex index : {9, 10, 11}) reports[index].late_nanoseconds = late;
     for (int survey = 0; survey < 100; ++survey) choice.update(reports);
     EXPECT_EQ(seated(choice, Tier::soon).contains(12), late > millisecond);
   }
@@ -138,7 +138,7 @@ TEST(MachineChoice, ABusyTierGetsMoreSeats) {
   std::vector<MachineReport> reports = graded(32, mostly_idle);
   MachineChoice choice(reports.size());
   choice.update(reports);
-  for (DomainIndex index = 0; index < reports.size(); ++index) reports[index].busy = index < 12 ? 200 : 10;
+  for (DomainIndex index = 0; index < reports.size(); ++index) reports[index].busy = index < 10 ? 240 : 10;
   choice.update(reports);
   EXPECT_GT(choice.seats(Tier::soon).size(), 15);
 }
@@ -149,7 +149,7 @@ TEST(MachineChoice, ACrippledMachineHasNoSeatHoweverPunctualItsThreads) {
   MachineChoice choice(reports.size());
   choice.update(reports);
   EXPECT_EQ(dropped(choice), std::vector<std::size_t>{0});
-  EXPECT_EQ(seated(choice, Tier::soon), from_to(1, 13));
+  EXPECT_EQ(seated(choice, Tier::soon), from_to(1, 11));
   for (MachineReport& report : reports) report.late_nanoseconds = 150'000;
   EXPECT_TRUE(has_seats_after(reports));
 }
