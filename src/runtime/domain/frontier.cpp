@@ -9,8 +9,8 @@ constexpr std::chrono::milliseconds shortest_lap{200};
 // A frontier that stands still this long says nothing of what is urgent.
 constexpr std::chrono::milliseconds longest_standstill{100};
 // Many messages may lie between a task and the chain, and their waits add up.
-constexpr double spent_slack = 1.0 / 20;
-constexpr int most_patient_trips = 4;
+constexpr double spent_slack = 1.0 / 40;
+constexpr int most_patient_trips = 2;
 
 double units_between(std::int64_t from, std::int64_t to) {
   return static_cast<double>(to) - static_cast<double>(from);
@@ -47,7 +47,7 @@ Duration Frontier::patience_at(std::int64_t wanted, Instant now) const {
   const auto stood = static_cast<double>((now - advanced_at_.load()).count());
   const double slack = units_between(priority(), wanted) * nanoseconds_a_unit_.load() - stood;
   // What is nearly due is the chain itself, and does not wait at all.
-  const double patience = slack * spent_slack - round_trip / 2;
+  const double patience = slack * spent_slack - round_trip / 4;
   return Duration(static_cast<Duration::rep>(std::clamp(patience, 0.0, most_patient_trips * round_trip)));
 }
 

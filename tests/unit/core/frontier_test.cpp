@@ -30,16 +30,16 @@ struct MovingFrontier : testing::Test, Clock {
   Frontier frontier;
 };
 
-TEST_F(MovingFrontier, PatienceGrowsWithTheTimeToSpareUpToFourRoundTrips) {
+TEST_F(MovingFrontier, PatienceGrowsWithTheTimeToSpareUpToTwoRoundTrips) {
   EXPECT_EQ(patience(INT64_MIN), 0ms);
   EXPECT_EQ(patience(1019), 0ms);
-  EXPECT_EQ(patience(1100), 4ms);
-  EXPECT_EQ(patience(INT64_MAX), 8ms);
+  EXPECT_EQ(patience(1100), 2ms);
+  EXPECT_EQ(patience(INT64_MAX), 4ms);
 }
 
 TEST_F(MovingFrontier, OldNewsIsIgnoredAndTheWaitForNewsCounts) {
   advance_after(40ms, 500);
-  EXPECT_EQ(patience(1100), 2ms);
+  EXPECT_EQ(patience(1100), 1ms);
 }
 
 TEST_F(MovingFrontier, NothingWaitsOnceItStandsStill) {
