@@ -8,6 +8,7 @@
 #include "troth/hints.hpp"
 #include "troth/job.hpp"
 #include "troth/loops.hpp"
+#include "troth/mail.hpp"
 #include "troth/memo.hpp"
 #include "troth/prefetch.hpp"
 #include "troth/processor.hpp"

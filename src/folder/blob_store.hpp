@@ -80,7 +80,7 @@ class BlobStore {
   // The other end of download(). An `expected` blob is passed on while it is still arriving.
   void serve(Connection& client, const Json& request);
   // Gives `sink` a copy that find() has named, and returns whether that was still sound.
-  bool read_checking(const fs::path& path, const Blob& blob, const Sink& sink);
+  bool read_checking(const Descriptor& file, const fs::path& path, const Blob& blob, const Sink& sink);
   // Throws NoCopy if no copy here is sound.
   [[nodiscard]] launch::InputChecksums checksums_of(const Blob& blob);
   // As keeper::read_extents(), from any copy here. One that fails is checked at the next scrub.
@@ -130,6 +130,11 @@ class BlobStore {
     bool over = false;
   };
 
+  // Keeps the paths of one blob together, just after its bare hash. A job may have very many files.
+  struct ByHash {
+    bool operator()(std::string_view left, std::string_view right) const;
+  };
+
   struct Cached {
     Instant used;
     std::uint64_t bytes;
@@ -175,13 +180,14 @@ class BlobStore {
   std::mutex admitting_;  // held while a file takes its name in the cache
   std::mutex mutex_;
   std::condition_variable arrived_;
-  std::map<std::string, Stamp> stamps_;       // every kept file; zero until this process has synced it
-  std::map<Fingerprint, Verified> verified_;  // so the hard links of many jobs share one entry
-  std::map<fs::path, Instant> doubted_;       // kept files, and when to read each again
-  std::set<fs::path> unsynced_;               // kept files whose sync failed
+  std::map<std::string, Stamp, ByHash> stamps_;  // every kept file; zero until this process has synced it
+  std::map<Fingerprint, Verified> verified_;     // so the hard links of many jobs share one entry
+  std::map<fs::path, Instant> doubted_;          // kept files, and when to read each again
+  std::set<fs::path> unsynced_;                  // kept files whose sync failed
   std::map<std::string, Instant> last_used_;
   std::optional<std::set<std::string>> in_use_;  // as of the last scrub
   Instant in_use_at_;
+  Instant next_scrub_;              // of the kept files
   std::set<std::string> results_;   // in the cache, which may have the only copy
   std::set<std::string> uploaded_;  // and not yet wanted by a job
   unsigned uploads_ = 0;            // under way
