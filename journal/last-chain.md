@@ -63,7 +63,8 @@ The second set, which was noisy, with seed 60221, in this order. Every run had o
 | 4e8ca06 | 225.0 | | 245 | 30.7 | 11,795 | 59.0 |
 | **The kept patience** | 161.9 | **0.72** | 240 | 12.1 | 11,519 | 55.8 |
 
-**The target is missed.** The last row is the build with switches, set to the kept rules; it numbers its places otherwise. The design before this one did not run whole on this set, so its 0.81 is from another.
+**The target is missed.** The last row is the build with switches, set to the kept rules; it numbers its places otherwise.
+In all three, those that stood by changed seats with the second tier at every survey. A unit test showed that afterwards, and the mended form has not been timed. The design before this one did not run whole on this set, so its 0.81 is from another.
 Nor did `medium`, StarPU, the tight executor or a loss run here. The earlier `medium` of 19.9 s stays unexplained, though rounds are not its cause: a job with priorities has none.
 On `--cluster shared`, which has no such queue, a first form of all this took 3.64 s against 3.30 at 65,536 unknowns, since the first tier does most of a small system's work.
 

@@ -201,6 +201,13 @@ MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> 
       std::min(std::max(soon + later, machines_.size() - machines_.size() / unused_one_in), ranked.size());
   rank_for(Tier::soon, ranked);
   rank_for(Tier::later, std::span(ranked).subspan(soon));
+  // Nobody gives up a seat only to stand by.
+  const auto is_free = [&](DomainIndex index) { return std::ranges::count(seats_[1], index) == 0; };
+  for (std::size_t rank = soon; rank + later < end; ++rank) {
+    const auto rest = std::span(ranked).subspan(rank);
+    if (const auto found = std::ranges::find_if(rest, is_free); found != rest.end())
+      std::rotate(rest.begin(), found, found + 1);
+  }
 
   const auto lateness = [&](DomainIndex index) { return machines_[index].lateness; };
   const double quiet = mean_of(std::span(ranked).first(soon), lateness);
