@@ -52,7 +52,7 @@ So these runs prove no gain from patience by itself. We saw that only in the tra
 
 ## Three pairs
 
-The second set, which was noisy, with seed 60221, in this order. Every run had one attempt and the digest 56eb3d80d63a862a.
+The second set, which was noisy, with seed 60221, in this order. Every run had one attempt and the checker's digest, 56eb3d80d63a862a.
 
 | `tidewell` | Seconds | ÷ 4e8ca06 | GB | Millions of packets | CPU, s | Peak, GB |
 |---|---|---|---|---|---|---|
