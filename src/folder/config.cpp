@@ -140,6 +140,7 @@ Shape shape_of(const Config& config, std::uint32_t cores, std::uint64_t memory_b
   shape.domains = config.tcp ? shape.nodes : 1;
   const std::uint64_t own_memory = default_budget(memory_bytes) / config.machines_on_host;
   shape.domain_memory_bytes = (config.memory_bytes > 0 ? config.memory_bytes : own_memory) / shape.domains;
+  shape.domain_share_bytes = memory_bytes / 16 * 15 / config.machines_on_host / shape.domains;
   shape.crowded = std::uint64_t{shape.nodes} * shape.workers * config.machines_on_host > cores;
   return shape;
 }

@@ -38,4 +38,7 @@ class History {
   Json& entries_;
 };
 
+// The mean for the latest few attempts that lost a machine, with the time since. It is 0 before the second.
+[[nodiscard]] double seconds_between_losses(const Json& entries, double now);
+
 }  // namespace troth::keeper

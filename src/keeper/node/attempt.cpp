@@ -88,9 +88,10 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
       sampler_(lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })),
       share_{.token = order_.token},
       checkpoint_{.attempt = order_.attempt} {
-  Suppliers suppliers{position == 0 ? "" : address_of(order_.machines[(position - 1) / relay_fan_out]),
-                      order_.holders, order_.whereabouts,
-                      lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })};
+  Suppliers suppliers{
+      position == 0 ? order_.relay : address_of(order_.machines[(position - 1) / relay_fan_out]),
+      order_.holders, order_.whereabouts,
+      lifetime_.bind([this](const Verdict& verdict) { complain(verdict); })};
   std::ranges::transform(suppliers.holders, suppliers.holders.begin(), address_of);
   for (auto& [hash, holders] : suppliers.whereabouts.holders)
     std::ranges::transform(holders, holders.begin(), address_of);
@@ -200,7 +201,9 @@ void Attempt::follow(const Signal& signal) {
   if (!domains_.empty() && domains_.front().slot.domain == 0 && domains_.front().process) {
     const DomainProcess& root = *domains_.front().process;
     if (signal.committed != before.committed && signal.committed.attempt == order_.attempt) {
-      root.send({{"type", "committed"}, {"epoch", signal.committed.epoch}});
+      root.send({{"type", "committed"},
+                 {"epoch", signal.committed.epoch},
+                 {"seconds_between_losses", signal.seconds_between_losses}});
     }
     if (signal.abandoned_epoch != before.abandoned_epoch) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});

@@ -39,6 +39,8 @@ class Reservation {
   // Reads back and pins what the task needs from the disk, if there is room or it has reserved some. Returns
   // true if it then has everything.
   [[gnu::noinline]] bool read_back(Task& task);
+  // Pins the arguments of a leaving task. Returns false if the budget has kept it, or they are damaged.
+  bool read_back_to_send(Task& task);
   // The task goes back to waiting, and takes its reservation along.
   void leave_with(Task& task) {
     task.reserved_bytes = static_cast<std::uint32_t>(std::exchange(unspent_bytes_, 0));
@@ -56,6 +58,12 @@ class Reservation {
   }
   // Returns once the running task may send a notable value or arguments to another domain; see credit.hpp.
   void await_credit(Task& task);
+  // The same for a spawn with small arguments, of which it looks at few.
+  void note_small_shipment(Task& task, std::uint32_t children, Peer to) {
+    if (children >= spawns_at_once && ++small_shipments_ == shipments_at_once) [[unlikely]] {
+      claim_spawns(task, to);
+    }
+  }
   // A task that had to allocate without room, perhaps since it held a lock that others wanted, waits for its
   // next allocation here instead, where it is likely to have let go.
   void wait_outside_lock(Task& task) {
@@ -76,6 +84,8 @@ class Reservation {
 
  private:
   static constexpr std::uint32_t no_kind = UINT32_MAX;
+  // The last one's domain is charged for all. It is a prime, so that each of a cycle has its turn.
+  static constexpr std::uint32_t shipments_at_once = 1021;
   static constexpr Need batch_of_spawns{Need::Use::spawn, spawns_at_once* Budget::small_task_bytes};
 
   [[nodiscard]] std::size_t expected_bytes(const Task& task) const {
@@ -87,8 +97,10 @@ class Reservation {
   void foresee(const Task& task, std::size_t bytes);
   [[gnu::noinline]] void foresee_tiny_values(const Task& task);
   [[gnu::noinline]] void pace_spawns(Task& task, std::uint32_t children);
+  [[gnu::noinline]] void claim_spawns(Task& task, Peer to);
   bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
+  [[nodiscard]] bool may_take_unasked(Need need) const;
   bool admit(Task& task);
   bool request(Task& task, Need need);
   void give_back();
@@ -100,9 +112,10 @@ class Reservation {
   ThreadContext& context_;
   Domain& domain_;
   const std::uint32_t thread_;
-  std::size_t allocated_bytes_ = 0;  // by the running segment
-  std::size_t locked_bytes_ = 0;     // the last that it took without room; see wait_outside_lock()
-  std::size_t tiny_bytes_ = 0;       // of values under least_foreseen_bytes, and not yet in allocated_bytes_
+  // Two of these are cleared by one store, which took a twentieth of an empty task where it crossed a page.
+  alignas(32) std::size_t allocated_bytes_ = 0;  // by the running segment
+  std::size_t locked_bytes_ = 0;  // the last that it took without room; see wait_outside_lock()
+  std::size_t tiny_bytes_ = 0;    // of values under least_foreseen_bytes, and not yet in allocated_bytes_
   std::uint32_t paced_kind_ = no_kind;  // its tasks ask for room for their spawns before they start
   std::uint32_t spawns_ = 0;            // by all of this worker's tasks
   std::uint32_t spawns_before_ = 0;     // the running segment
@@ -110,6 +123,7 @@ class Reservation {
   bool out_of_patience_ = false;        // it has waited in vain, while ready tasks had no worker
   std::int64_t promises_ = 0;           // of the domain, when it last looked
   std::int64_t pile_ = 0;               // how far they have lately grown
+  std::uint32_t small_shipments_ = 0;
   std::size_t unspent_bytes_ = 0;
   std::size_t spent_bytes_ = 0;  // still reserved, since the heap counts them only a moment later
 };

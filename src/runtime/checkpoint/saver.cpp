@@ -21,6 +21,16 @@ constexpr std::uint32_t seated_cores_share = 8;
 // Bytes that die within this time of being saved would often be missed by a longer interval.
 constexpr std::chrono::seconds youth{8};
 
+// See Disk::follow_heap().
+bool has_given_way(Disk& disk, const DataFile& file) {
+  try {
+    std::byte last{};
+    return disk.read(file.name, file.bytes - 1, {&last, 1}) == 0;
+  } catch (const std::exception&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 std::size_t Saver::threads_for(std::size_t pieces) const {
@@ -72,6 +82,10 @@ void Saver::list_new_files() {
       new_files_.push_back(&file);
     }
   }
+  for (const auto& [number, file] : scan_.adopted) {
+    archive_.files[file.id] = file.data;
+    live_bytes_[file.id] = file.live_bytes;
+  }
 }
 
 void Saver::save_spill(ThreadContext& context, Spill& spill) {
@@ -90,6 +104,8 @@ void Saver::forget_dropped_files(ThreadContext& context) const {
 }
 
 bool Saver::scan() {
+  if (Disk& disk = *domain_.attempt.disk; disk.is_in_memory())
+    std::erase_if(archive_.files, [&](const auto& entry) { return has_given_way(disk, entry.second); });
   for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
   ThreadContext context(domain_);
   forget_dropped_files(context);
@@ -127,6 +143,7 @@ bool Saver::scan() {
 std::uint64_t Saver::new_bytes() const {
   std::uint64_t bytes = 0;
   for (const NewFile* const file : new_files_) bytes += file->bytes;
+  for (const auto& [number, file] : scan_.adopted) bytes += file.data.bytes;
   return bytes;
 }
 
@@ -146,6 +163,7 @@ void Saver::note_young_files() {
     return now - entry.second.written > youth || !live_bytes_.contains(entry.first);
   });
   for (const NewFile* const file : new_files_) archive_.young[file->id].written = now;
+  for (const auto& [number, file] : scan_.adopted) archive_.young[file.id].written = now;
   for (auto& [file, young] : archive_.young) young.live_bytes = live_bytes_.at(file);
 }
 
@@ -161,23 +179,27 @@ void Saver::retire_sparse_files() {
     total += file.bytes;
     live += live_bytes_[id];
   }
-  const bool crowded = count > 256 + 4 * total / full_file_bytes;
+  const bool crowded = count > tolerated_small_files + 4 * total / full_file_bytes;
   if (total < 2 * live + 4 * full_file_bytes && !crowded) return;
   std::erase_if(archive_.files, [&](const auto& entry) {
     const std::uint64_t alive = live_bytes_[entry.first];
     return !entry.second.is_spill() &&
-           (alive < entry.second.bytes / 3 || (crowded && alive < full_file_bytes / 16));
+           (alive < entry.second.bytes / 3 || (crowded && alive < small_file_bytes));
   });
 }
 
 SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
   Disk& disk = *domain_.attempt.disk;
   ThreadContext context(domain_);
-  for (const Spill* const spill : new_spills_) {
-    const DataFile& file = archive_.files.at(spill->saved_file);
-    disk.link(Spills(context).file_name(spill->number), file.name);
+  // Another machine's copy is on its way too.
+  disk.require_memory_for(new_bytes() * (domain_.alone() ? 1 : 2));
+  const auto take = [&](const std::string& own_name, const DataFile& file) {
+    disk.link(own_name, file.name);
     host_.saved_file(scan_.epoch, file.name, file.bytes);
-  }
+  };
+  for (const Spill* const spill : new_spills_)
+    take(Spills(context).file_name(spill->number), archive_.files.at(spill->saved_file));
+  for (const auto& [number, file] : scan_.adopted) take(Stubs(context).file_name(number), file.data);
   std::atomic<std::size_t> next{0};
   const std::size_t pieces = std::min<std::size_t>(new_files_.size(), new_bytes() / bytes_each_writer);
   on_threads(threads_for(pieces), [&](std::size_t /*thread*/) {

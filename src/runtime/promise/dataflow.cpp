@@ -114,6 +114,7 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 }
 
 void Dataflow::enrol(Task& task) {
+  if ((task.spec.flags & TaskSpec::leaving) != 0) return;
   follow_scope(task);
   if (task.spec.duty() == Duty::entry) domain().memos.add(*this, *task.arguments);
   if ((task.spec.flags & TaskSpec::watched) == 0) return;
@@ -141,6 +142,9 @@ void Dataflow::admit(Task& task, Epoch epoch) {
   if (is_evictable(*task.arguments)) let_rest(*this, *task.result, *task.arguments, false);
   // Release publishes the task to a checkpoint's scan.
   task.result->task_epoch.store(epoch, std::memory_order_release);
+  if ((task.spec.flags & TaskSpec::leaving) != 0) [[unlikely]] {
+    return enqueue(task);
+  }
   if (is_withheld(domain(), task.spec)) [[unlikely]] {
     return withhold(*this, task);
   }

@@ -39,6 +39,21 @@ void Worker::run_errand(Task& task) {
   task_ = nullptr;
 }
 
+void Worker::send_on(Task& task) {
+  Parcel& arguments = *task.arguments;
+  task_ = &task;
+  const bool is_pinned = reservation_.read_back_to_send(task);
+  task_ = nullptr;
+  if (!is_pinned) return;
+  follow_epoch();
+  let_go_of(*this, task, epoch_);
+  release(arguments);  // the pin
+  task.spec.flags &= ~TaskSpec::leaving;
+  task.saved = {};
+  route(task);
+  submit(task, epoch_);
+}
+
 Worker::Worker(Domain& domain, std::uint32_t thread)
     : Dataflow(domain, thread),
       node_(domain.scheduler.node_of(thread)),
@@ -208,8 +223,8 @@ void Worker::prefetch_further(Task& task) {
 }
 
 [[gnu::flatten]] void Worker::run(Task& task) {
-  if ((task.spec.flags & TaskSpec::errand) != 0) [[unlikely]] {
-    return run_errand(task);
+  if ((task.spec.flags & (TaskSpec::errand | TaskSpec::leaving)) != 0) [[unlikely]] {
+    return (task.spec.flags & TaskSpec::errand) != 0 ? run_errand(task) : send_on(task);
   }
   prefetch_needs(task);
   const std::uint32_t kind = task.spec.kind;
@@ -504,7 +519,17 @@ void Worker::empty_input(std::size_t index) {
 
 const void* Worker::share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder) {
   if (is_rehearsing()) return nullptr;
-  return recent_copies_.find(task_->waiters()[index].cell->address, *task_->inputs()[index], bytes, decoder);
+  const DecodedCache::Copy* const copy =
+      recent_copies_.find(task_->waiters()[index].cell->address, *task_->inputs()[index], bytes, decoder);
+  return copy != nullptr ? (*copy)->value.get() : nullptr;
+}
+
+std::shared_ptr<const void> Worker::keep_input(std::size_t index, Parcel& value, std::size_t bytes,
+                                               detail::Decoder decoder) {
+  if (is_rehearsing()) return nullptr;
+  const Waiter& waiter = index == detail::awaited_input ? task_->coroutine->waiter : task_->waiters()[index];
+  const DecodedCache::Copy* const copy = recent_copies_.find(waiter.cell->address, value, bytes, decoder);
+  return copy != nullptr ? std::shared_ptr<const void>(*copy, (*copy)->value.get()) : nullptr;
 }
 
 // Returns false, and does not take `source`, if it has no value yet.
