@@ -47,6 +47,26 @@ TEST(Dropping, FewTrialsRunAfterTheFirstThatIsGood) {
   }
 }
 
+constexpr std::size_t small_budget_bytes = 1 << 20;
+
+// The sweeper takes a few bytes at each look at the waiting task, and gives them back.
+future<Word> overreach(const Arguments& /*unused*/) {
+  promise<Word> word;
+  const future<Word> waits = spawn<next_word>(droppable, word.get_future());
+  const future<Word> is_ready = spawn<next_word>(Word{0});
+  const Block first = filled(small_budget_bytes / 8 * 5, 1);
+  word.set_value(word_of(filled(small_budget_bytes / 8 * 5, 1)) + word_of(first));
+  return spawn<add_up>(std::vector{waits, is_ready});
+}
+
+TEST(Dropping, TheSweeperDoesNotKeepATaskWaitingForRoomThatNeverComes) {
+  Program program = giving<overreach>(4);
+  program.ample_bytes = 2 * small_budget_bytes;
+  const Settings settings{
+      .domains = 1, .shape = {1, 1}, .memory_bytes = small_budget_bytes, .preemption = {2, 400us}};
+  EXPECT_EQ(run_seeds(8, settings, program)[Probe::out_of_memory], 8U);
+}
+
 Word first_steps_done = 0;
 
 void step_of(Word trial) {

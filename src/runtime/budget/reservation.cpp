@@ -107,8 +107,10 @@ class Patience {
     const auto runs = [](const WorkerState& thread) {
       return thread.state.load() == WorkerState::running && !thread.locked_out.load();
     };
-    if (used < std::exchange(used_, used) || std::ranges::any_of(domain_.scheduler.worker_threads(), runs))
-      renew();
+    const bool has_hope = used < least_used_ || std::ranges::any_of(domain_.scheduler.worker_threads(), runs);
+    if (has_hope) renew();
+    // Housekeeping takes a few bytes and gives them back again and again, which frees nothing.
+    if (has_hope || used >= least_used_ + Budget::notable_bytes) least_used_ = used;
     return !room_.ask(bytes) && now - since_ > longest_standstill;
   }
 
@@ -116,7 +118,7 @@ class Patience {
   const Domain& domain_;
   Instant since_;
   RoomRequest room_;
-  std::size_t used_ = 0;
+  std::size_t least_used_ = 0;
 };
 
 }  // namespace
