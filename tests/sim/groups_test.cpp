@@ -80,6 +80,26 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
   EXPECT_EQ(run_seeds(1, four, program_of<feeder>(256, 2 + 3 * 256))[Probe::out_of_memory], 0U);
 }
 
+Count word_after(Count /*after*/, const Block& block) { return word_of(block); }
+
+// The withheld tasks' arguments take over half of a budget, so a machine that restores them cannot send all.
+future<Count> laden(const Arguments& /*unused*/) {
+  future<Count> later = ready(Count{1});
+  for (int each = 0; each < 300; ++each) later = spawn<toil>(later);
+  std::vector<future<Count>> words;
+  for (Count each = 0; each < 20; ++each)
+    words.push_back(spawn<word_after>({.team = part(each, 20), .group = true}, later, filled(1 << 20, 1)));
+  return spawn<add_up>(words);
+}
+
+TEST(Groups, MarkedTasksThatARestoreLeavesOnAnotherMachineRunThere) {
+  Settings settings = four;
+  settings.uneven = true;
+  settings.checkpoint_interval = 1ms;
+  settings.faults = {.ended_attempts = 4, .squeezes = 8};
+  EXPECT_GT(run_seeds(8, settings, program_of<laden>(20, 322))[Probe::restores], 8U);
+}
+
 // Once the quick group is back, the trunk keeps two budgets while the slow one is still out.
 future<Count> hoard_after(Count /*quick*/) {
   std::vector<future<Block>> blocks;
