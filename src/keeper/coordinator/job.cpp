@@ -68,7 +68,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
     pack_report();
     return;
   }
-  inputs_.emplace(
+  inputs_ = std::make_unique<BlobReplicator>(
       leadership,
       BlobReplicator::Charge{
           id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
@@ -115,7 +115,9 @@ void Job::save(Action then) {
   record_.running = {tally.tasks, tally.cpu_seconds, tally.network_bytes};
   saved_at_ = now();
   ++writes_;
-  const Action show = [this, written = record_, then = std::move(then)] {
+  JobRecord written = record_;
+  if (!report_.empty()) written.submission = saved_.submission;
+  const Action show = [this, written, then = std::move(then)] {
     --writes_;
     saved_ = written;
     if (!std::exchange(accepted_, true) && inputs_) inputs_->note_recorded();
@@ -124,7 +126,7 @@ void Job::save(Action then) {
     leadership_.wake();
   };
   const bool makes_done = record_.state == "done" && !ended();
-  write_job(leadership_.ledger, with_report(record_), !accepted_,
+  write_job(leadership_.ledger, with_report(std::move(written)), !accepted_,
             lifetime_.bind([this, makes_done, show] { makes_done ? result_->note_recorded(show) : show(); }));
 }
 
@@ -137,6 +139,8 @@ void Job::pack_report() {
   report_ = to_text(Json::array({saved_.figures, saved_.history}));
   report_.shrink_to_fit();
   record_.figures = record_.history = saved_.figures = saved_.history = nullptr;
+  record_.submission.environment = {};  // saved_ has both
+  record_.submission.origins = {};
 }
 
 JobRecord Job::with_report(JobRecord record) const {

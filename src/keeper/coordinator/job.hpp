@@ -219,7 +219,7 @@ class Job {
   std::uint64_t found_files_ = 0;  // in a result that an earlier reign made
   Instant submitted_at_;
   Lifetime lifetime_;
-  std::optional<BlobReplicator> inputs_;
+  std::unique_ptr<BlobReplicator> inputs_;
   std::unique_ptr<KeptFiles> result_;      // its head and segments
   std::unique_ptr<Delivery> delivery_;     // of that
   std::unique_ptr<Mailbox> mailbox_;       // null until it is used

@@ -20,6 +20,14 @@ std::size_t count_pieces(const std::string& text) {
   return text.size() <= piece_bytes ? 0 : (text.size() + piece_bytes - 1) / piece_bytes;
 }
 
+// An ended job stays in the memory of every holder until it is deleted.
+void leave_out_defaults(Json& fields) {
+  static const Json defaults = JobRecord();
+  for (const auto& [key, value] : defaults.items()) {
+    if (key != "format" && fields.at(key) == value) fields.erase(key);
+  }
+}
+
 }  // namespace
 
 std::vector<Blob> kept_blobs(const JobRecord& record) {
@@ -80,6 +88,7 @@ void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then) {
     ledger.write(piece_key(record.life, index), text.substr(index * piece_bytes, piece_bytes), [] {});
   if (pieces > 0) record.submission = {.id = record.submission.id};
   Json fields = record;
+  if (has_ended(record.state)) leave_out_defaults(fields);
   if (pieces > 0) fields["pieces"] = pieces;
   ledger.write(board_key(job_prefix, record.submission.id), to_text(fields), std::move(then));
 }
