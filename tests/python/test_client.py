@@ -193,6 +193,7 @@ class LossesTest(ClientTest):
         hlu = cluster.submit("troth-hlu", *shape)
         echo = cluster.submit(ECHO, "files", np.arange(1e5))
         self.await_checkpoint(running.id)
+        eventually("the catalog is whole", lambda: not cluster.status()["catalog"]["healing"])
         self.kill_machines(cluster.status()["coordinator"])
         eventually("the job runs again", lambda: running.report["attempts"] > 1)
         later = self.saying(cluster, "later")

@@ -16,21 +16,21 @@ class CrewTest(test_groups.GroupTest):
 
 
 class TrunkTest(CrewTest):
+    def parts_on(self, job: str, machines: set[str]) -> list[tuple[int, str]]:
+        """The time and machine of each part, or none if one was removed meanwhile."""
+        pattern = f"checkpoints/{job}/parts/*"
+        try:
+            return [(part.stat().st_mtime_ns, name) for name in machines for part in self.folder(name).glob(pattern)]
+        except FileNotFoundError:
+            return []
+
     def test_a_narrow_trunk_gets_another_spare_with_no_restart(self) -> None:
         job, _ = self.hold_systems(7, 2)
         others = {f"m{index}" for index in range(1, 7)}
         for _ in range(2):
             self.await_catalog()
             self.await_checkpoint(job)
-            parts = eventually(
-                "its copies are seen",
-                lambda: [
-                    (part.stat().st_mtime_ns, name)
-                    for name in others
-                    for part in self.folder(name).glob(f"checkpoints/{job}/parts/*")
-                ],
-            )
-            spare = max(parts)[1]
+            spare = max(eventually("its copies are seen", lambda: self.parts_on(job, others)))[1]
             others.remove(spare)
             self.kill_machines(spare)
             eventually("it is given up", lambda: self.job(job).get("machines") == len(others) + 1)
@@ -62,6 +62,7 @@ class TrunkTest(CrewTest):
         job = self.troth("submit", "--machines", 1, "--", BIN.parent / "tests/phases", self.gate).strip()
         eventually("it runs", lambda: self.job(job)["tasks"] > 0)
         store = self.folder("m1") / "checkpoints" / job
+        eventually("its spare has a folder", store.exists)
         away = store.rename(self.scratch / "away")
         hold = self.start("hold", "--dir", self.dir, job)
         eventually("its copy is refused", lambda: "cannot save" in (self.folder("m0") / "keeper.log").read_text())

@@ -148,6 +148,7 @@ class SharedFolderTest(PlacedCase):
 
     def test_another_machine_finishes_the_files_of_one_that_dies(self) -> None:
         self.up(3)
+        eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
         pids = {each["name"]: each["keeper_pid"] for each in self.status()["machines"]}
         self.stripes("write", 3 * PIECES, options=("--id", "a", "--out", "out"))
         eventually("it has begun", lambda: os.listdir(self.scratch / "out"))

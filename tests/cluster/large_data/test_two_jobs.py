@@ -33,15 +33,30 @@ class TwoJobTest(ClusterTest):
               [(each["bytes"], each["machines"]) for each in report.get("result_segments", [])], flush=True)
         return report
 
+    def await_healing(self, source: str, reader: str, lost: str) -> Any:
+        """Returns the source's segments as they lie then."""
+
+        def healed_segments() -> Any:
+            done, waiting = self.job(source), self.job(reader)
+            segments = done.get("result_segments", [])
+            holders = [set(each["machines"]) for each in segments]
+            for copies in (done.get("result_copies", []), waiting.get("input_copies", [])):
+                holders.append({copy["machine"] for copy in copies})
+            return all(len(each - {lost}) == 2 for each in holders) and segments
+
+        segments = eventually("all is copied again", healed_segments)
+        eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
+        return segments
+
     def test_the_factors_stay_in_the_cluster(self) -> None:
         self.troth("up", "--machines", 4, "--nodes", 1, "--workers", WORKERS)
+        eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
         first = self.solver(arguments=("--save-factors",))
         second = self.solver("--input", f"lu=@{first}/factors.hlu", arguments=("--factors", "lu"))
         self.troth("hold", second)
         factored = self.outlive(first, "m0")
-        eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
+        largest = max(self.await_healing(first, second, "m0"), key=lambda each: each["bytes"])
         self.troth("resume", second)
-        largest = max(factored["result_segments"], key=lambda each: each["bytes"])
         solved = self.outlive(second, largest["machines"][0])
         digests = [re.findall(r"digest\W+(\w+)", each["result"]) for each in (factored, solved)]
         self.assertTrue(digests[0])
