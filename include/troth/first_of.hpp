@@ -13,12 +13,13 @@ struct found {
 
 namespace detail {
 
+inline constexpr hints promptly{.place = anywhere(), .manner = Manner::prompt};
+
 // It halves the list, so that each future is passed on only log n times.
 template <auto Good, class T>
 struct [[gnu::visibility("hidden")]] FirstOf {
   using Outcome = std::optional<found<T>>;
   using Futures = std::vector<future<T>>;
-  static constexpr hints promptly{.place = anywhere(), .manner = Manner::prompt};
 
   static Outcome judge(T value, std::uint64_t index) {
     if (!std::invoke(Good, std::as_const(value))) return std::nullopt;

@@ -9,6 +9,8 @@ class memo;
 
 namespace detail {
 
+inline constexpr hints asking{.manner = Manner::ask};
+
 // The program's handles on `open` keep the table, and the runtime sets `closed` once they are gone.
 struct Table {
   future<void> open;
@@ -28,8 +30,7 @@ struct [[gnu::visibility("hidden")]] Asker {
       detail::encode(sink, table);
     });
     (arguments.let_go(), ...);
-    const hints wishes{.manner = Manner::ask};
-    return Access::adopt<typename Of::Future>(detail::spawn(Of::kind, parcel, &wishes, SourceLine::here()));
+    return Access::adopt<typename Of::Future>(detail::spawn(Of::kind, parcel, &asking, SourceLine::here()));
   }
 };
 
