@@ -4,6 +4,7 @@ import contextlib
 import struct
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -21,7 +22,7 @@ IDLE_SECONDS = 1
 
 Self = TypeVar("Self", bound="Solver")
 
-open_solvers: dict["Solver", None] = {}  # the one that was used last comes last
+open_solvers: OrderedDict["Solver", None] = OrderedDict()  # the one that was used last comes last
 
 
 def solvers_of(link: Link) -> list["Solver"]:
@@ -125,9 +126,10 @@ class Solver:
     @contextlib.contextmanager
     def _turn(self) -> Iterator[None]:
         with self._lock:
-            if open_solvers.pop(self, True):
-                raise Closed("this Solver has been closed, or its Cluster has been shut down")
-            open_solvers[self] = None
+            try:
+                open_solvers.move_to_end(self)
+            except KeyError:
+                raise Closed("this Solver has been closed, or its Cluster has been shut down") from None
             if self._has_given_way:
                 self.job.resume()
                 self._has_given_way = False

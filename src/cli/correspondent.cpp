@@ -73,8 +73,8 @@ void Correspondent::send(const Addressee& job, const std::string& name, std::str
     }
     if (hindrance.empty() && !answer.contains("missing")) deadline = now() + patience;
     if (!hindrance.empty() && now() > deadline) {
-      throw std::runtime_error(fmt::format("{} is not yet durable ({}). It still may be: send it again",
-                                           launch::describe_letter(false, name), hindrance));
+      throw NoAnswer(fmt::format("{} is not yet durable ({}). It still may be: send it again",
+                                 launch::describe_letter(false, name), hindrance));
     }
   }
 }

@@ -199,6 +199,9 @@ void complete_results(Client& client, Json& status) {
 void name_inputs(keeper::Submission& submission, const std::vector<NamedInput>& named) {
   const auto by_path = submission.inputs;
   for (const auto& [name, path, is_temporary] : named) {
+    if (name != path && (submission.shared_inputs.contains(path) || submission.shared_inputs.contains(name)))
+      throw std::runtime_error(fmt::format(
+          "a shared input is read only by its own path, so '{}' cannot be named '{}'", path, name));
     if (is_temporary) submission.inputs.erase(path);
     submission.inputs[name] = by_path.at(path);
   }

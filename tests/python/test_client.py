@@ -84,6 +84,12 @@ class JobsTest(ClientTest):
             result.save(".")
         self.assertEqual(pathlib.Path("echo-a").read_text(), "precious")
 
+    def test_a_shared_input_takes_no_other_name(self):
+        pathlib.Path("data").mkdir()
+        pathlib.Path("data/x").write_text("contents")
+        with self.assertRaisesRegex(troth.Refused, "only by its own path"):
+            self.cluster().submit(ECHO, "files", "a", inputs={"a": "data/x"}, options=["--shared-input", "data"])
+
     def test_an_id_gives_one_job_and_a_future_keeps_to_its_own(self):
         cluster = self.cluster()
         first, again = (cluster.submit(ECHO, "files", np.ones(3), id="same") for _ in range(2))

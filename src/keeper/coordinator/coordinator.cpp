@@ -637,6 +637,7 @@ void Coordinator::remove(Job& job, const Reply& reply) {
     if (jobs_.size() < few_jobs) repairer_.release_files();
     reply(Json::object());
   });
+  job.mailbox().erase();
 }
 
 // What a waiter waits for was written to the catalog after it asked, so that needs no confirmation.

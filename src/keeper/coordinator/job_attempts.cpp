@@ -102,6 +102,10 @@ void Job::begin_attempt(Placement::Choice choice) {
 
 void Job::drive() {
   const Run& run = current_->run;
+  if (record_.identity.empty() && !current_->identity.empty() && count_letters(true) > 0) {
+    record_.identity = current_->identity;  // later attempts must round as its emitted files did
+    save();
+  }
   if (handle_trouble() || gives_way() || awaits_parts()) return;
   if (current_->domains == 0) return lay_out();
   if (current_->identity.empty() && !check_identities()) return;
@@ -284,7 +288,8 @@ bool Job::check_identities() {
                            words_only_in(identity, identities[position]));
   }
   if (!stranger.empty()) {
-    if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0) {
+    if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0 &&
+        count_letters(true) == 0) {
       if (const std::string code = code_that_differs(identities.front(), identity); !code.empty()) {
         end("failed", launch::changed_code_error(code));
         return false;

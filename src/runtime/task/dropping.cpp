@@ -100,7 +100,7 @@ void Sweeper::sweep(std::size_t most, bool closes_tables) {
     const Duty duty = task->spec.duty();
     const bool is_unneeded = task->is_in_dropped_scope() || (duty != Duty::none && has_no_reader(*task)) ||
                              (duty == Duty::table && closes_tables);
-    if (!is_unneeded || !stop_waiting(*task)) return false;
+    if (!is_unneeded || (task->spec.flags & TaskSpec::begun) != 0 || !stop_waiting(*task)) return false;
     unneeded.push_back(task);
     return true;
   };

@@ -34,7 +34,7 @@ class MemoryDiskTest(ClusterTest):
         self.release()
         eventually("it has grown", pathlib.Path(f"{self.release_file}.2.made").exists)
         eventually("the note says why", lambda: "is in memory" in self.job(job)["note"])
-        self.assertLess(self.saved_bytes(), 80 * MIB)
+        eventually("the files have gone", lambda: self.saved_bytes() < 80 * MIB)
         pathlib.Path(f"{self.release_file}.2").touch()
         self.assertEqual(self.wait(job)["result"], "320")
 

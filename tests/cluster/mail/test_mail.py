@@ -147,6 +147,8 @@ class CommandsTest(MailCase):
         self.assertEqual({len(files) for files in self.copies().values()}, {2})
         self.troth("delete", first)
         eventually("only the other's is left", lambda: list(self.copies()) == ["terms"])
+        self.troth("delete", job)
+        eventually("the catalog has none", lambda: b"mail/" not in (self.folder("m0") / "catalog/records").read_bytes())
 
     def test_a_job_that_ends_while_its_first_files_are_written_gives_the_rest_too(self) -> None:
         self.up()
