@@ -41,9 +41,6 @@ enum class Probe : std::uint8_t {
   groups_run,
   groups_kept,
   ungrouped,
-  files_emitted,
-  files_emitted_again,
-  messages_awaited,
   commits,
   abandons,
   failed_saves,
@@ -60,7 +57,10 @@ enum class Probe : std::uint8_t {
   subscriptions,
   relayed_values,
   pipelined_waits,
-  out_of_memory,
+  out_of_memory,  // random programs must reach all before this
+  files_emitted,
+  files_emitted_again,
+  messages_awaited,
   expected_errors,
   peak_heap_bytes,  // of any one domain, so a sweep takes the greatest
   count,
@@ -93,9 +93,6 @@ class Probes {
                                                             "groups_run",
                                                             "groups_kept",
                                                             "ungrouped",
-                                                            "files_emitted",
-                                                            "files_emitted_again",
-                                                            "messages_awaited",
                                                             "commits",
                                                             "abandons",
                                                             "failed_saves",
@@ -113,6 +110,9 @@ class Probes {
                                                             "relayed_values",
                                                             "pipelined_waits",
                                                             "out_of_memory",
+                                                            "files_emitted",
+                                                            "files_emitted_again",
+                                                            "messages_awaited",
                                                             "expected_errors",
                                                             "peak_heap_bytes"};
 
