@@ -274,7 +274,8 @@ void ThreadContext::recycle(Cell& cell) {
 
 void ThreadContext::count_turnover(std::size_t bytes) {
   const std::size_t step = domain_.budget.limit() / 64 + 1;
-  if ((turnover_bytes_ += bytes) < step) return;
+  turnover_bytes_ += bytes;
+  if (turnover_bytes_ < step) return;
   domain_.store.turnover.fetch_add(static_cast<std::uint32_t>(turnover_bytes_ / step), relaxed);
   turnover_bytes_ %= step;
 }
