@@ -159,6 +159,35 @@ future<Word> needed_work(const Arguments& /*unused*/) {
 
 TEST(Dropping, WhatCanStillBeReadRuns) { run_under_faults(30, giving<needed_work>(6)); }
 
+// A checkpoint finds it under way, with a child that waits for its promise.
+Word promise_and_linger(Word word) {
+  promise<Word> later;
+  spawn<unchanged>(later.get_future());
+  spend(3s);
+  later.set_value(word);
+  return word;
+}
+
+Word let_go(const std::vector<future<Word>>& /*held*/, Word word) { return word; }
+
+future<Word> drop_what_has_begun(const Arguments& /*unused*/) {
+  const hints trial{.place = on_machine(0), .pinned = true, .droppable = true};
+  return spawn<let_go>(pinned_to(0),
+                       std::vector{spawn<promise_and_linger>(trial, spawn<next_word>(pinned_to(2), Word{0}))},
+                       spawn<long_step>(pinned_to(1), Word{6}));
+}
+
+// After the restore it waits for its input again, so the sweeper sees it.
+TEST(Dropping, ATaskThatHadBegunBeforeARestoreKeepsItsPromises) {
+  Settings settings = unruly(3);
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 400ms;
+  settings.loss = {.at = 2500ms, .replaced = true};
+  EXPECT_EQ(
+      run_seeds(2, settings, delaying(giving<drop_what_has_begun>(7), Topic::value, 50ms))[Probe::restores],
+      2U);
+}
+
 future<Word> ask_in_passing(const memo& table, Word word) {
   return spawn<add_up>(std::vector{table.spawn<tail_calls>(Word{2}), wander(word, 0)});
 }

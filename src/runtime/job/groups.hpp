@@ -27,6 +27,7 @@ class Groups {
   // be keeping.
   void on_quiet();
   void make_way();
+  [[nodiscard]] bool has_offered() const { return last_serial_ != 0; }
   [[nodiscard]] bool any_out() const { return !out_.empty(); }
   // Stages wait only so long for a busy job to be quiet.
   [[nodiscard]] Instant patient_until() const { return patient_until_; }

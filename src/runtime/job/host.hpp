@@ -85,6 +85,7 @@ struct Totals {
   RemoteOperations operations;
   Evictions evictions;
   Segments segments{};
+  bool may_have_emitted = false;  // during this attempt
 };
 
 struct SavedPart {

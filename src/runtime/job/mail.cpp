@@ -1,5 +1,6 @@
 #include "runtime/job/mail.hpp"
 
+#include "runtime/task/dropping.hpp"
 #include "runtime/task/letters.hpp"
 
 namespace troth::runtime {
@@ -14,8 +15,12 @@ void Mail::tend() {
   }
   std::vector<launch::MailRequest> requests;
   for (Task* const task : posted.items()) {
-    requests.push_back(request_of(*task));
-    asked_.emplace(task->letter, task);
+    if (const std::string failure = failure_of(*task); failure.empty()) {
+      requests.push_back(request_of(*task));
+      asked_.emplace(task->letter, task);
+    } else if (failure_.empty()) {
+      failure_ = abridged(failure, flow_.domain().failure.size() - 1);
+    }
   }
   posted.free(flow_);
   const int cause = outbox_.write_error.load();
@@ -29,15 +34,12 @@ void Mail::ready(std::uint32_t serial) {
 }
 
 bool Mail::drop_unwanted(bool all) {
-  std::vector<Task*> unwanted;
-  for (const auto& [serial, task] : unsent_) {
-    const Cell& message = *task->result;
-    if (all || task->is_in_dropped_scope() ||
-        (!message.away && (message.references.load() & ~linked_bit) == 1))
-      unwanted.push_back(task);
-  }
-  for (Task* const task : unwanted) ready(std::exchange(task->letter, unwanted_letter));
-  return !unwanted.empty();
+  return std::erase_if(unsent_, [&](const auto& entry) {
+           Task& task = *entry.second;
+           if (!all && !task.is_in_dropped_scope() && !has_no_reader(task)) return false;
+           drop_task(flow_, task, flow_.domain().cut.epoch.load());
+           return true;
+         }) != 0;
 }
 
 }  // namespace troth::runtime

@@ -22,6 +22,8 @@ class Mail {
 
   [[nodiscard]] bool is_under_way() const { return !asked_.empty() || outbox_.has_tasks.load(); }
   [[nodiscard]] std::size_t unsent_messages() const { return unsent_.size(); }
+  // Why one of the job's files will never be emitted, or "".
+  [[nodiscard]] const std::string& failure() const { return failure_; }
   // Ends the wait for those that nobody can read, or for `all`, and returns whether there were any.
   // Requires: a quiet job.
   bool drop_unwanted(bool all);
@@ -32,6 +34,7 @@ class Mail {
   Host& host_;
   std::map<std::uint32_t, Task*> asked_;  // this and the next by serial
   std::map<std::uint32_t, Task*> unsent_;
+  std::string failure_;
   bool has_failed_ = false;
 };
 

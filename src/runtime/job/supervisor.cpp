@@ -22,22 +22,25 @@ constexpr std::size_t most_named = 6;
 constexpr std::chrono::seconds group_patience_for_messages{3};
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw, finished };
+constexpr IdleSum for_aftermath = finished;  // which only the wave for work has
 
 // What a domain did for its peers, and with its disk.
 struct Dealings {
   Burden burden;
   RemoteOperations operations;
   Evictions evictions;
+  std::uint64_t letters = 0;
 };
 using DealingsWords = std::array<std::uint64_t, sizeof(Dealings) / sizeof(std::uint64_t)>;
 
 Dealings dealings_of_all(const Words& each) {
   Dealings all;
   for (ByteReader in(std::as_bytes(std::span(each))); !in.rest().empty();) {
-    const auto [burden, operations, evictions] = in.get<Dealings>();
+    const auto [burden, operations, evictions, letters] = in.get<Dealings>();
     all.burden.include(burden);
     all.operations += operations;
     all.evictions += evictions;
+    all.letters += letters;
   }
   return all;
 }
@@ -80,7 +83,7 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
       stall_breaker_(context, waves, exchange.pulls(), [this] { return is_idle(); }),
       writer_(context_, host_, waves),
       error_rounds_(context, messenger, waves) {
-  waves_.on(Inquiry::idle, {.answer = [this] { return when_idle(); }});
+  waves_.on(Inquiry::idle, {std::bind_front(&Aftermath::hear, &aftermath_), [this] { return when_idle(); }});
   waves_.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
   waves_.on(Inquiry::totals, {[this](const Words&) { stall_breaker_.end(); }, [this] { return totals(); }});
   waves_.on(Inquiry::finishing, {.begin = [this](const Words&) {
@@ -134,11 +137,15 @@ std::optional<Answer> Supervisor::when_idle() {
                     !balancer_.offers().any() && !room_is_coming && !domain.store.is_active() &&
                     !mail_.is_under_way() && domain.failure_state.load() == 0;
   if (!idle || !sweeper_.is_settled()) return std::nullopt;
+  const std::uint64_t aftermath = aftermath_.answer();  // first, so that the counts show what came meanwhile
   const std::uint64_t deferred = domain.uplink.deferred();
-  return Answer{{messenger_.sent(), messenger_.received(),
-                 static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
-                 domain.budget.held_tasks() + deferred, domain.budget.blocked_tasks() + deferred,
-                 stage == Checkpoints::Stage::draining ? 1U : 0U, domain.errors.any_thrown() ? 1U : 0U}};
+  return Answer{
+      {messenger_.sent(), messenger_.received(),
+       static_cast<std::uint64_t>(domain.total(&WorkerState::unfinished)),
+       domain.budget.held_tasks() + deferred, domain.budget.blocked_tasks() + deferred,
+       stage == Checkpoints::Stage::draining ? 1U : 0U, domain.errors.any_thrown() ? 1U : 0U, aftermath},
+      {},
+      mail_.failure().empty() ? "" : mail_.failure() + '\0'};
 }
 
 Answer Supervisor::work() const {
@@ -176,12 +183,12 @@ Answer Supervisor::totals() {
   });
   const rma::Traffic traffic = messenger_.traffic();
   const Uplink& uplink = domain.uplink;
-  const auto dealings = std::bit_cast<DealingsWords>(
-      Dealings{domain.links.burden.get(),
-               {uplink.total(&rma::Port::atomics), uplink.total(&rma::Port::puts),
-                uplink.total(&rma::Port::gets), messenger_.messages() + exchange_.relays_opened()},
-               {domain.store.evicted_bytes.load(), domain.store.written_bytes.load(),
-                domain.store.read_bytes.load()}});
+  const auto dealings = std::bit_cast<DealingsWords>(Dealings{
+      domain.links.burden.get(),
+      {uplink.total(&rma::Port::atomics), uplink.total(&rma::Port::puts), uplink.total(&rma::Port::gets),
+       messenger_.messages() + exchange_.relays_opened()},
+      {domain.store.evicted_bytes.load(), domain.store.written_bytes.load(), domain.store.read_bytes.load()},
+      domain.outbox.last_serial.load()});
   return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
            traffic.packets_sent, domain.heap.peak_bytes(), balancer_.stolen(),
            static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
@@ -226,7 +233,11 @@ void Supervisor::tend(Instant now) {
   }
   if (now < next_wave_) return;
   next_wave_ = Instant::max();
-  waves_.ask(Inquiry::idle, {}, [this](const Answer& answer) { on_idle(answer); });
+  // The futures in a group's result may lead to others.
+  const bool may_need_no_message =
+      mail_.unsent_messages() != 0 && result_ != nullptr && (!is_group() || result_->handle_count == 0);
+  waves_.ask(Inquiry::idle, may_need_no_message ? aftermath_.next_question(*result_) : Words(),
+             [this](const Answer& answer) { on_idle(answer); });
 }
 
 void Supervisor::on_idle(const Answer& answer) {
@@ -262,6 +273,7 @@ void Supervisor::on_quiet(const Answer& answer) {
     return;
   }
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
+  if (!answer.lines.empty()) return domain_.fail(answer.lines.substr(0, answer.lines.find('\0')));
   if (mail_.unsent_messages() != 0) return await_messages(answer);
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
     return waves_.ask(Inquiry::tables, {}, [=, this](const Answer& dropped) {
@@ -282,9 +294,8 @@ void Supervisor::on_quiet(const Answer& answer) {
 }
 
 void Supervisor::await_messages(const Answer& quiet) {
-  const bool nothing_else_is_left =
-      result_ != nullptr && result_->handle_count == 0 && quiet.sums[unfinished] == mail_.unsent_messages();
-  const bool goes_on = mail_.drop_unwanted(nothing_else_is_left);
+  const bool goes_on =
+      mail_.drop_unwanted(aftermath_.needs_no_message(quiet.sums[for_aftermath], quiet.sums[unfinished]));
   next_wave_ = domain_.clock.now() + (goes_on ? Duration(eager_gap) : Duration(patient_gap));
   // The sender may first want a file of another group, which needs this one's machine.
   if (is_group() && !goes_on && ++waves_for_messages_ > group_patience_for_messages / patient_gap)
@@ -341,6 +352,7 @@ void Supervisor::finish(const UnreadErrors& unread) {
                   dealings.operations,
                   dealings.evictions};
     groups_.add_to(totals);
+    totals.may_have_emitted = !is_group() && (dealings.letters != 0 || groups_.has_offered());
     is_group() ? ending_.finish(totals, total.libraries) : writer_.finish(totals);
   });
 }

@@ -5,6 +5,7 @@
 // unless it waits for groups or messages.
 #pragma once
 
+#include "runtime/job/aftermath.hpp"
 #include "runtime/job/group_run.hpp"
 #include "runtime/job/groups.hpp"
 #include "runtime/job/host.hpp"
@@ -95,6 +96,7 @@ class Supervisor {
   Groups groups_{context_, host_};
   GroupEnding ending_{context_, host_};
   Mail mail_{context_, host_};
+  Aftermath aftermath_{domain_};
   std::uint32_t waves_for_messages_ = 0;
   Duration path_{};
   Cell* root_ = nullptr;

@@ -20,10 +20,11 @@ void DirectMail::post(const std::vector<launch::MailRequest>& requests) {
 void DirectMail::close() {
   {
     const std::lock_guard hold(mutex_);
-    is_closed_ = true;
+    if (std::exchange(is_closed_, true) || !has_started_) return;
     posted_.notify_one();
   }
   server_.wait();
+  abandon();  // a message may have come after its task was dropped
 }
 
 void DirectMail::abandon() {

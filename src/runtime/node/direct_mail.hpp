@@ -26,7 +26,7 @@ class DirectMail {
   // Any thread may call these.
   void post(const std::vector<launch::MailRequest>& requests);
   [[nodiscard]] bool has_emitted(const std::string& name);
-  // For a job that has failed: lets the file that is being written end, and removes the other envelopes.
+  // Lets the file that is being written end, and removes the other envelopes.
   void abandon();
   // No reply follows.
   void close();

@@ -311,6 +311,7 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
         {"text_blob", files_.blob_of(files.size())},
         {"files", files},
         {"spread", segment_.describe(totals.segments)},
+        {"may_have_emitted", totals.may_have_emitted},
         {"tasks", totals.tasks},
         {"restored_tasks", totals.restored_tasks},
         {"leaked_promises", totals.leaked_promises},

@@ -11,10 +11,6 @@ using namespace std::string_view_literals;
 constexpr std::string_view dropped_text = "the task was dropped, since nobody could read its result\0"sv;
 constexpr std::size_t most_swept_at_once = 2048;
 
-bool has_no_reader(const Task& gate) {
-  return !gate.result->away && (gate.result->references.load(std::memory_order_acquire) & ~linked_bit) == 1;
-}
-
 // Returns true if the task then waits for nothing, and so is the caller's. Otherwise it may become ready with
 // an input unset, which does no harm since it is dropped before it reads any.
 bool stop_waiting(Task& task) {
@@ -26,6 +22,10 @@ bool stop_waiting(Task& task) {
 }
 
 }  // namespace
+
+bool has_no_reader(const Task& task) {
+  return !task.result->away && (task.result->references.load(std::memory_order_acquire) & ~linked_bit) == 1;
+}
 
 void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch epoch, Cell* outer) {
   Parcel& arguments = *flow.new_parcel({.handles = outer != nullptr ? 3U : 2U});

@@ -32,6 +32,9 @@ Parcel& with_scope(ThreadContext& context, Parcel& arguments, Cell& scope);
 Parcel& new_dropped_value(ThreadContext& context);
 bool is_dropped_value(const Parcel& value);
 
+// Whether the task has the last handle on its own result.
+[[nodiscard]] bool has_no_reader(const Task& task);
+
 // Requires: the task has not begun, is in no queue or list, and the domain has reached `epoch`.
 void drop_task(Dataflow& flow, Task& task, Epoch epoch);
 

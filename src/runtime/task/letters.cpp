@@ -56,19 +56,15 @@ void read_or_leave(const std::string& name, const std::function<void()>& read) {
 void end_receive(detail::Invocation call) {
   Worker& worker = *Worker::current();
   if (worker.is_rehearsing()) throw error("the message is on another machine");
-  buffer<char> bytes;
-  if (const std::uint32_t serial = worker.running()->letter; serial != unwanted_letter) {
-    const auto [element_bytes, name] = letter_arguments(*call.arguments);
-    const Envelope envelope(worker.domain(), serial);
-    std::uint64_t size = 0;
-    read_or_leave(name, [&] { size = envelope.size(); });
-    bytes = buffer<char>(size);
-    read_or_leave(name,
-                  [&] { envelope.take(std::as_writable_bytes(std::span(bytes.mutable_data(), size))); });
-    if (size % element_bytes != 0) {
-      throw error(fmt::format("{} has {} bytes, which are no whole number of elements of {} bytes",
-                              launch::describe_letter(false, name), size, element_bytes));
-    }
+  const auto [element_bytes, name] = letter_arguments(*call.arguments);
+  const Envelope envelope(worker.domain(), worker.running()->letter);
+  std::uint64_t size = 0;
+  read_or_leave(name, [&] { size = envelope.size(); });
+  buffer<char> bytes(size);
+  read_or_leave(name, [&] { envelope.take(std::as_writable_bytes(std::span(bytes.mutable_data(), size))); });
+  if (size % element_bytes != 0) {
+    throw error(fmt::format("{} has {} bytes, which are no whole number of elements of {} bytes",
+                            launch::describe_letter(false, name), size, element_bytes));
   }
   detail::finish_with(bytes);
 }
@@ -108,10 +104,9 @@ bool post_letter(ThreadContext& context, Task& task) {
   if (task.letter != 0) return false;
   Domain& domain = context.domain();
   Outbox& outbox = domain.outbox;
-  task.letter = outbox.last_serial.fetch_add(1) % (unwanted_letter - 1) + 1;
-  if (task.spec.kind == emit_kind) {
+  task.letter = outbox.last_serial.fetch_add(1) % UINT32_MAX + 1;
+  if (task.spec.kind == emit_kind && !task.inputs()[0]->failed) {
     Parcel*& value = task.inputs()[0];
-    if (value->failed) return false;
     const std::string problem =
         launch::letter_problem(true, request_of(task).name, emitted_bytes(*value).size());
     if (!problem.empty()) {
@@ -141,6 +136,13 @@ void end_letter(std::uint32_t kind, detail::Invocation call) {
 
 launch::MailRequest request_of(const Task& posted) {
   return {posted.letter, posted.spec.kind == emit_kind, letter_arguments(*posted.arguments).second};
+}
+
+std::string failure_of(Task& posted) {
+  const Parcel* const contents = posted.spec.kind == emit_kind ? posted.inputs()[0] : nullptr;
+  if (contents == nullptr) return "";
+  return fmt::format("{} could not be made: {}", launch::describe_letter(true, request_of(posted).name),
+                     message_of(*contents));
 }
 
 }  // namespace troth::runtime

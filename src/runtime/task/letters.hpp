@@ -3,6 +3,8 @@
 // The first time, the task does not start: it is *posted*, and lies in no queue until the keeper has
 // answered. To a checkpoint it is a task that has yet to run, so a later attempt simply posts it again. The
 // second time it runs as any other. So neither call has an effect beyond its spawn.
+//
+// An emit whose contents have an error stays posted for good, so no attempt of its job can be done.
 #pragma once
 
 #include "launch/mail.hpp"
@@ -10,14 +12,13 @@
 
 namespace troth::runtime {
 
-// In place of a serial: nobody will read the message, so its task need not wait for it.
-inline constexpr std::uint32_t unwanted_letter = UINT32_MAX;
-
 // Returns false if the task is to run now. Requires: its input is pinned.
 [[gnu::noinline]] bool post_letter(ThreadContext& context, Task& task);
 // The function of either kind.
 [[gnu::noinline]] void end_letter(std::uint32_t kind, detail::Invocation call);
 [[nodiscard]] launch::MailRequest request_of(const Task& posted);
+// The job's error if it is an emit whose contents have one, or else "".
+[[nodiscard]] std::string failure_of(Task& posted);
 
 // See launch/mail.hpp. These throw std::exception if the disk fails, or has changed the bytes.
 class Envelope {
