@@ -7,5 +7,6 @@ namespace troth::cli {
 
 // Throws, once all are listed, if any has a spare name.
 void announce_files(const keeper::Unpacked& result);
+void require_none_spared(const keeper::Unpacked& result);
 
 }  // namespace troth::cli

@@ -2,10 +2,12 @@
 
 #include <fmt/ranges.h>
 
+#include "cli/delivered_files.hpp"
+#include "cli/stored_results.hpp"
+#include "folder/emitted_file.hpp"
 #include "folder/envelope.hpp"
 #include "folder/leftovers.hpp"
 #include "launch/mail.hpp"
-#include "launch/spared_inputs.hpp"
 
 namespace troth::cli {
 
@@ -37,28 +39,43 @@ std::map<std::string, std::vector<fs::path>> stored_copies(const std::vector<fs:
   return copies;
 }
 
+// Copies of one name on the disk have the same bytes, so one that is sound stands for all.
+std::vector<fs::path> sound_values(const std::vector<fs::path>& copies) {
+  std::vector<fs::path> values;
+  for (const fs::path& copy : copies) {
+    if (std::ranges::count(values, copy.filename(), &fs::path::filename) == 0 && is_sound(copy))
+      values.push_back(copy);
+  }
+  return values;
+}
+
+void announce_written(const fs::path& file) { remark("wrote {}\n", file.string()); }
+
 }  // namespace
 
+bool EmittedFiles::list_more(bool to_the_end) {
+  for (const Instant deadline = keeper::now() + std::chrono::seconds(30);;) {
+    const Json answer = mail_.look(job_, {{"after", listed_.size()}, {"at_once", !to_the_end}});
+    if (!answer.contains("again")) {
+      for (const Json& file : answer.at("letters")) listed_.push_back(file);
+      return answer.at("count") > listed_.size() || (to_the_end && !keeper::has_ended(answer.at("state")));
+    }
+    if (!to_the_end && keeper::now() > deadline) throw NoAnswer(answer["again"].get<std::string>());
+  }
+}
+
 void EmittedFiles::deliver(bool to_the_end) {
-  for (Instant heard = keeper::now();;) {
-    const Json answer = mail_.look(job_, {{"after", count_}, {"at_once", !to_the_end}});
-    if (answer.contains("again")) {
-      if (to_the_end || keeper::now() < heard + std::chrono::seconds(30)) continue;
-      throw NoAnswer(answer["again"].get<std::string>());
-    }
-    heard = keeper::now();
-    for (const Json& file : answer.at("letters")) {
-      remark("wrote {}\n", write(file).string());
-      ++count_;
-    }
-    if (answer.at("count") <= count_ && (!to_the_end || keeper::has_ended(answer.at("state")))) return;
+  listed_.resize(written_);  // after a failure, the rest may have other holders by now
+  for (bool has_more = true; has_more;) {
+    has_more = list_more(to_the_end);
+    for (; written_ < listed_.size(); ++written_) announce_written(write(listed_[written_]));
   }
 }
 
 void EmittedFiles::keep_up_with(const Json& job) {
   job_.life = job.at("life");
   try {
-    if (job.at("emitted_files") > count_) deliver(false);
+    if (job.at("emitted_files") > written_) deliver(false);
     failure_.clear();
   } catch (const Interrupted&) {
     throw;
@@ -70,76 +87,68 @@ void EmittedFiles::keep_up_with(const Json& job) {
 }
 
 fs::path EmittedFiles::write(const keeper::Letter& file) {
-  const fs::path wanted = folder_ / keeper::plain_name(file.name);
-  if (!inputs_ && fs::exists(wanted)) {
-    inputs_.emplace(
+  if (!has_inputs_ && fs::exists(folder_ / keeper::plain_name(file.name))) {
+    outcome_.inputs = keeper::JobInputs(
         mail_.client().call("wait", {{"job", job_.id}, {"life", job_.life}, {"inputs", true}}).at("inputs"));
+    has_inputs_ = true;
   }
-  fs::create_directories(folder_);
-  std::optional<keeper::Draft> draft;
-  mail_.read(job_, file, [&] { return std::bind_front(&keeper::Draft::append, &draft.emplace(folder_)); });
-  fs::path target = put_in_place(*draft, wanted, inputs_ && inputs_->contains(wanted));
-  if (target != wanted) spared_.push_back(launch::spared_message(wanted, target));
-  return target;
+  return write_beside(outcome_, file);
+}
+
+fs::path EmittedFiles::write_beside(keeper::Unpacked& result, const keeper::Letter& file) {
+  return write_emitted(folder_, file.name, std::bind_front(&Correspondent::read, &mail_, job_, file), result);
 }
 
 std::string EmittedFiles::problem() const {
-  Names all = spared_;
+  Names all = outcome_.spared;
   if (!failure_.empty()) all.push_back(failure_);
   return fmt::to_string(fmt::join(all, "\ntroth: "));
 }
 
-void require_distinct_names(Client& client, const Json& job, const std::vector<fs::path>& result_files) {
-  if (job.value("emitted_files", 0) == 0) return;
-  Correspondent mail(client);
-  for (const fs::path& file : result_files) {
-    const Json request{{"name", file.filename()}, {"at_once", true}};
-    if (mail.look({job.at("id"), job.at("life")}, request).at("letters").empty()) continue;
-    throw std::runtime_error(launch::shared_name_error(file.filename().string()));
+void EmittedFiles::deliver_rest(keeper::Unpacked& result) {
+  while (listed_.size() < result.emitted_files && list_more(false)) continue;
+  const std::set taken(result.files.begin(), result.files.end());
+  for (std::size_t position = 0; const keeper::Letter& file : listed_) {
+    if (position++ >= written_ || taken.contains(folder_ / file.name))
+      announce_written(write_beside(result, file));
   }
+  miss_unlisted_files(result, listed_.size());
 }
 
 std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addressee& job,
-                               const fs::path& folder) {
+                               const fs::path& folder, keeper::Unpacked& result) {
   Addressee found = job;
-  auto files = stored_copies(keepers, found);
-  for (auto& [name, copies] : files) {
-    std::erase_if(copies,
-                  [](const fs::path& copy) { return copy.extension() != "." + keeper::identify(copy).hash; });
-    if (copies.empty()) {
+  std::size_t written = 0;
+  for (const auto& [name, copies] : stored_copies(keepers, found)) {
+    const std::vector<fs::path> values = sound_values(copies);
+    if (values.size() > 1) throw std::runtime_error(launch::second_value_error(true, name));
+    if (values.empty()) {
       remark("troth: every copy of {} here is damaged\n", launch::describe_letter(true, name));
       continue;
     }
-    if (std::ranges::count(copies, copies.front().filename(), &fs::path::filename) != std::ssize(copies))
-      throw std::runtime_error(launch::second_value_error(true, name));
-    fs::create_directories(folder);
-    keeper::Draft draft(folder);
-    keeper::read_chunks(copies.front(),
-                        keeper::skipping(keeper::letter_line(found.id, found.life, true, name).size(),
-                                         std::bind_front(&keeper::Draft::append, &draft)));
-    const fs::path wanted = folder / keeper::plain_name(name);
-    const bool was_there = fs::exists(wanted);
-    if (const fs::path target = put_in_place(draft, wanted, was_there); target != wanted || !was_there)
-      remark("wrote {}\n", target.string());
+    const std::size_t line_bytes = keeper::letter_line(found.id, found.life, true, name).size();
+    const auto read = [&](const auto& begin) {
+      keeper::read_chunks(values.front(), keeper::skipping(line_bytes, begin()));
+    };
+    announce_written(write_emitted(folder, name, read, result));
+    ++written;
   }
-  return files.size();
+  return written;
 }
 
 void write_envelopes(const fs::path& envelopes, const keeper::Submission& job, const fs::path& folder) {
-  const keeper::JobInputs inputs(keeper::list_inputs(job));
+  keeper::Unpacked outcome;
+  outcome.inputs = keeper::JobInputs(keeper::list_inputs(job));
   for (const fs::path& envelope : keeper::read_folder(envelopes)) {
     check_interrupt();
     const fs::path wanted = folder / envelope.filename();
     if (fs::is_regular_file(wanted) &&
         has_content(wanted, keeper::read_envelope(envelope, [](std::string_view) {})))
       continue;
-    fs::create_directories(folder);
-    keeper::Draft draft(folder);
-    keeper::read_envelope(envelope, std::bind_front(&keeper::Draft::append, &draft));
-    const fs::path target = put_in_place(draft, wanted, inputs.contains(wanted));
-    remark("wrote {}\n", target.string());
-    if (target != wanted) remark("troth: {}\n", launch::spared_message(wanted, target));
+    const auto read = [&](const auto& begin) { keeper::read_envelope(envelope, begin()); };
+    announce_written(write_emitted(folder, envelope.filename(), read, outcome));
   }
+  require_none_spared(outcome);
 }
 
 }  // namespace troth::cli

@@ -1,5 +1,7 @@
 #include "cli/placed_inputs.hpp"
 
+#include "folder/job_inputs.hpp"
+
 namespace troth::cli {
 
 namespace {
@@ -46,7 +48,7 @@ std::shared_ptr<keeper::Draft> pin_shared_file(const fs::path& file) {
   const auto state = [&] { return std::pair(fs::file_size(file), fs::last_write_time(file)); };
   const auto before = state();
   auto pin = std::make_shared<keeper::Draft>(fs::temp_directory_path());
-  pin->append(keeper::to_text(keeper::survey(file).checksums));
+  pin->append(keeper::pin_of(file));
   pin->close();
   if (state() != before)
     throw std::runtime_error(

@@ -61,15 +61,6 @@ bool is_of_cluster(const fs::path& copy, const std::string& cluster, const fs::p
   return row == member.parent_path() && (row.filename() == "machines" || row.filename() == "hosts");
 }
 
-bool is_sound(const fs::path& copy) {
-  try {
-    return copy.extension() == "." + keeper::identify(copy).hash;
-  } catch (const std::system_error& error) {
-    remark("troth: {}\n", error.what());
-    return false;
-  }
-}
-
 void fill_from_folders(const Found& found, const std::string& job, const keeper::Filling& filling) {
   const std::string name = keeper::kept_name(job, filling.segment);
   for (const fs::path& folder : found.keepers) {
@@ -127,6 +118,15 @@ Fates fates_of(const Found& found, const keeper::JobName& name, std::string rece
 }
 
 }  // namespace
+
+bool is_sound(const fs::path& copy) {
+  try {
+    return copy.extension() == "." + keeper::identify(copy).hash;
+  } catch (const std::system_error& error) {
+    remark("troth: {}\n", error.what());
+    return false;
+  }
+}
 
 std::vector<fs::path> stored_results(const fs::path& dir) {
   Found found;

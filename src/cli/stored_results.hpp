@@ -6,6 +6,9 @@
 
 namespace troth::cli {
 
+// Whether a kept file has the checksum that its name ends with.
+[[nodiscard]] bool is_sound(const fs::path& copy);
+
 // Every copy of a result in `dir` or below it. The checksums are not checked.
 [[nodiscard]] std::vector<fs::path> stored_results(const fs::path& dir);
 // The keepers' folders there.

@@ -196,6 +196,16 @@ void complete_results(Client& client, Json& status) {
   }
 }
 
+// Only a file that an argument happens to name gives way to another job's.
+void require_one_meaning(const keeper::Submission& submission, const Names& files,
+                         const std::vector<NamedInput>& named) {
+  for (const auto& [name, source] : submission.sources) {
+    if (submission.shared_inputs.contains(name) || std::ranges::count(files, name) > 0 ||
+        std::ranges::count(named, name, &NamedInput::name) > 0)
+      throw std::runtime_error(fmt::format("two inputs are named '{}'", name));
+  }
+}
+
 void name_inputs(keeper::Submission& submission, const std::vector<NamedInput>& named) {
   const auto by_path = submission.inputs;
   for (const auto& [name, path, is_temporary] : named) {
@@ -240,6 +250,7 @@ Parcel wrap(const JobOptions& options) {
   Names inputs = options.inputs;
   submission.sources = take_sources(inputs);
   submission.shared_inputs = shared_files(options.shared_inputs);
+  require_one_meaning(submission, inputs, options.named_inputs);
   for (const std::string& name : submission.shared_inputs)
     submission.inputs[name] = add(parcel.copies.emplace_back(pin_shared_file(name))->path());
   std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
@@ -348,7 +359,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());
     if (!answer.contains("again") && keeper::has_ended(answer.at("state"))) {
       if (answer["state"] != "done") return answer;
-      if (lacks_text(answer)) set_text(answer, fetch_result(client, job, {}, answer.value("life", "")).text);
+      if (lacks_text(answer)) set_text(answer, fetch_result(client, job, {}, answer).text);
       answer["copies_share_file_system"] = copies_share_file_system(answer.at("result_copies"));
       return answer;
     }
@@ -361,14 +372,16 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
 }
 
 keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,
-                              std::string life) {
+                              Json summary) {
   // A copy that has just been lost is soon made again, elsewhere.
+  bool is_fresh = summary.value("state", "") == "done";
   for (const Instant deadline = now() + 10s;; std::this_thread::sleep_for(200ms)) {
-    Json request = first_inquiry(client, job);
-    request["life"] = life;
-    const Json summary = client.call("wait", request);
-    remark_on_namesakes(summary);
-    life = summary.value("life", "");
+    if (!std::exchange(is_fresh, false)) {
+      Json request = first_inquiry(client, job);
+      request["life"] = summary.value("life", "");
+      summary = client.call("wait", request);
+      remark_on_namesakes(summary);
+    }
     if (summary.at("state") != "done") {
       const std::string error = summary.at("error");
       throw std::runtime_error(fmt::format("job {} has no result: its state is {}{}", job,

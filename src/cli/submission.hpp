@@ -55,9 +55,9 @@ void submit(Client& client, const Parcel& parcel, Duration patience);
 [[nodiscard]] Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
                              const std::function<void()>& check = {}, EmittedFiles* emitted = nullptr);
 
-// Of the job that has the id now, or only of that `life` if one is given.
+// Of the job that has the id now, or only of the one whose `summary` is given.
 keeper::Unpacked fetch_result(Client& client, const std::string& job, const std::optional<fs::path>& folder,
-                              std::string life = "");
+                              Json summary = Json::object());
 
 // What Client::try_call() gives for "status", with every page of the jobs. `with_results` fetches the texts
 // that the catalog does not have, as far as that is cheap.

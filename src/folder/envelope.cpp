@@ -29,7 +29,7 @@ void leave_envelope(const fs::path& envelope, const fs::path& checkpoint_dir, co
   Draft draft(checkpoint_dir);
   read_chunks(envelope, std::bind_front(&Draft::append, &draft));
   make_durable_folder(checkpoint_dir / lasting_envelopes_folder);
-  (void)put_in_place(draft, checkpoint_dir / lasting_envelopes_folder / plain_name(name), false);
+  put_in_place(draft, checkpoint_dir / lasting_envelopes_folder / plain_name(name));
 }
 
 }  // namespace troth::keeper

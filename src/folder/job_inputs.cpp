@@ -20,19 +20,34 @@ JobInputs::JobInputs(const Json& list) {
     struct stat status {};
     if (::stat(launch::decode_name(input.at("path")).c_str(), &status) == 0) {
       present_.emplace(status.st_dev, status.st_ino);
-    } else if (const Blob blob = input.at("blob"); blob.bytes != 0) {
+    } else if (const Blob blob = input.at("blob"); input.value("shared", false)) {
+      moved_pins_.insert(blob.hash);
+    } else if (blob.bytes != 0) {
       moved_[blob.bytes].insert(blob.hash);
     }
   }
 }
 
+JobInputs JobInputs::unknown() {
+  JobInputs inputs;
+  inputs.are_unknown_ = true;
+  return inputs;
+}
+
 bool JobInputs::contains(const fs::path& file) const {
   struct stat status {};
   if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
-  if (present_.contains({status.st_dev, status.st_ino})) return true;
+  if (are_unknown_ || present_.contains({status.st_dev, status.st_ino})) return true;
+  if (!moved_pins_.empty() && status.st_size != 0) {
+    Checksum pin;
+    pin.add(pin_of(file));
+    if (moved_pins_.contains(pin.blob().hash)) return true;
+  }
   const auto alike = moved_.find(static_cast<std::uint64_t>(status.st_size));
   return alike != moved_.end() && alike->second.contains(identify(file).hash);
 }
+
+std::string pin_of(const fs::path& file) { return to_text(survey(file).checksums); }
 
 bool has_content(const fs::path& file, const Blob& blob) {
   return fs::file_size(file) == blob.bytes && identify(file).hash == blob.hash;
@@ -54,11 +69,14 @@ fs::path origin_of(const Submission& submission, const std::string& name) {
 
 Json list_inputs(const Submission& submission) {
   Json list = Json::array();
-  const auto add = [&](const fs::path& path, const Blob& blob) {
-    if (!path.empty()) list.push_back({{"path", launch::encode_name(path)}, {"blob", blob}});
+  const auto add = [&](const fs::path& path, const Blob& blob, bool is_shared) {
+    if (path.empty()) return;
+    list.push_back({{"path", launch::encode_name(path)}, {"blob", blob}});
+    if (is_shared) list.back()["shared"] = true;
   };
-  add(noted_origin(submission, "program"), submission.program);
-  for (const auto& [name, blob] : submission.inputs) add(origin_of(submission, name), blob);
+  add(noted_origin(submission, "program"), submission.program, false);
+  for (const auto& [name, blob] : submission.inputs)
+    add(origin_of(submission, name), blob, submission.shared_inputs.contains(name));
   return list;
 }
 

@@ -13,6 +13,8 @@ class JobInputs {
   JobInputs() = default;
   // `list` is what list_inputs() gave.
   explicit JobInputs(const Json& list);
+  // Any file that exists may then be one.
+  [[nodiscard]] static JobInputs unknown();
 
   // Whether it is the file at an input's path, or has the bytes of an input that is no longer there.
   [[nodiscard]] bool contains(const fs::path& file) const;
@@ -20,7 +22,12 @@ class JobInputs {
  private:
   std::set<std::pair<dev_t, ino_t>> present_;
   std::map<std::uint64_t, std::set<std::string>> moved_;  // hashes by size
+  std::set<std::string> moved_pins_;                      // hashes
+  bool are_unknown_ = false;
 };
+
+// What a job stores in place of a shared input.
+[[nodiscard]] std::string pin_of(const fs::path& file);
 
 [[nodiscard]] bool has_content(const fs::path& file, const Blob& blob);
 
@@ -31,6 +38,7 @@ class JobInputs {
 [[nodiscard]] fs::path origin_of(const Submission& submission, const std::string& name);
 
 // [{"path": NAME, "blob": BLOB}, ...], with the program and a standard input that was a file.
+// A shared input also has "shared", and its BLOB is that of its pin.
 [[nodiscard]] Json list_inputs(const Submission& submission);
 
 }  // namespace troth::keeper

@@ -1,10 +1,8 @@
 #include "folder/letter.hpp"
 
 #include "folder/blob_store.hpp"
-#include "folder/job_inputs.hpp"
 #include "launch/annex.hpp"
 #include "launch/mail.hpp"
-#include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
@@ -25,14 +23,10 @@ Sink skipping(std::uint64_t count, Sink sink) {
   };
 }
 
-fs::path put_in_place(Draft& draft, const fs::path& wanted, bool is_spared) {
-  if (is_spared && has_content(wanted, draft.blob())) return wanted;
-  std::set<fs::path> taken;
-  fs::path target = is_spared ? launch::spare_name(wanted, taken) : wanted;
+void put_in_place(Draft& draft, const fs::path& target) {
   OpenFile(draft.path(), O_RDONLY).sync();
   draft.publish(target);
   sync_name(target);
-  return target;
 }
 
 bool read_letter(const Caller& caller, const Letter& letter, const std::function<Sink()>& begin) {

@@ -35,8 +35,8 @@ TROTH_JSON(Letter, name, blob, bytes, addresses, may_be_lost)
 // Passes on all but the first `count` bytes.
 [[nodiscard]] Sink skipping(std::uint64_t count, Sink sink);
 
-// Syncs a draft and gives it its name, or a spare one if a file that `is_spared` has other bytes there.
-[[nodiscard]] fs::path put_in_place(Draft& draft, const fs::path& wanted, bool is_spared);
+// Syncs a draft, and gives it a name that outlasts a power cut.
+void put_in_place(Draft& draft, const fs::path& target);
 
 // Returns whether some holder gave a sound copy. `begin` is called for each that is tried, and returns where
 // the bytes go.

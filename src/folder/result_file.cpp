@@ -38,7 +38,8 @@ std::string segment_line(const Order& order) {
   return launch::annex_line("segment", order.submission.id, order.life, {{"token", order.token}});
 }
 
-void pack_result(const Order& order, const Json& done, const fs::path& folder, const Sink& sink) {
+void pack_result(const Order& order, const Json& done, const fs::path& folder, std::size_t emitted_files,
+                 const Sink& sink) {
   // A program that was built with an earlier version states no checksums.
   std::vector<std::pair<fs::path, Blob>> pieces;
   const auto add = [&](const std::string& path, Blob stated) {
@@ -51,6 +52,7 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, c
               {"inputs", list_inputs(order.submission)},
               {"text_bytes", add(done.at("text_file"), done.value("text_blob", Blob()))},
               {"files", Json::array()}};
+  if (emitted_files != 0) header["files_emitted"] = emitted_files;
   for (const Json& file : done.value("files", Json::array()))
     header["files"].push_back(
         {{"name", file.at("name")}, {"bytes", add(file.at("path"), file.value("blob", Blob()))}});
@@ -105,6 +107,8 @@ void ResultReader::read_header() {
   const Json header = parse_header(line_);
   has_header_ = true;
   left_ = header.at("text_bytes");
+  result_.life = header.value("life", "");
+  result_.emitted_files = header.value("files_emitted", std::size_t{0});
   if (!folder_) return;
   result_.inputs = JobInputs(header.value("inputs", Json::array()));
   std::set<fs::path> taken;
@@ -123,15 +127,18 @@ void ResultReader::read_header() {
 
 // A result may have more files than this process may keep open, so each is closed under its passing name.
 void ResultReader::close_file() {
-  if (!drafts_.empty()) drafts_.back().publish(drafts_.back().path());
+  if (drafts_.empty()) return;
+  const fs::path& path = drafts_.back().path();
+  drafts_.back().publish(path);
+  start_writeback(OpenFile(path, O_RDONLY).descriptor());  // so that many files share one commit of a journal
 }
 
 void ResultReader::next_file() {
   close_file();
   const fs::path folder = result_.files[drafts_.size()].parent_path();
-  fs::create_directories(folder);
+  make_durable_folder(folder);
   left_ = sizes_[drafts_.size()];
-  drafts_.emplace_back(draft_folder_.empty() ? folder : draft_folder_);
+  drafts_.emplace_back(draft_folder_.empty() ? folder : draft_folder_).expect_sync();
 }
 
 void ResultReader::fill_from_segments(const Filler& filler) const {
@@ -158,7 +165,9 @@ Unpacked ResultReader::publish(const Filler& filler) {
   if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
   close_file();
   if (!segments_.empty()) fill_from_segments(filler);
+  for (const Draft& draft : drafts_) OpenFile(draft.path(), O_RDONLY).sync();
   std::set taken(result_.files.begin(), result_.files.end());
+  std::map<fs::path, fs::path> last_in_folder;
   for (std::size_t index = 0; index < drafts_.size(); ++index) {
     fs::path& file = result_.files[index];
     if (result_.inputs.contains(file)) {
@@ -167,7 +176,9 @@ Unpacked ResultReader::publish(const Filler& filler) {
       result_.spared.push_back(launch::spared_message(input, file));
     }
     drafts_[index].publish_private(file);
+    last_in_folder[file.parent_path()] = file;
   }
+  for (const auto& [folder, file] : last_in_folder) sync_name(file);
   return std::move(result_);
 }
 

@@ -1,9 +1,11 @@
 // A job's result has a *head*, which is one file: a line of JSON, then the text, then each of its files.
 //
 //   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...],
-//    "inputs": INPUTS}
+//    "inputs": INPUTS, "files_emitted": N}
 //
 // launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack.
+// The count of emitted files is left out if it is 0. No key may sort before "files", by which a head is
+// known.
 //
 // For a small result that is all. In a large one, each domain writes the pieces that it has to a *segment*,
 // which is an annex. The head then has format 2, "segments": [BLOB, ...], and its attempt's "token", which
@@ -22,17 +24,20 @@ namespace troth::keeper {
 [[nodiscard]] std::string segment_line(const Order& order);
 
 // `done` is the node's message, whose files are in `folder`. Throws if one is not as the message says.
-void pack_result(const Order& order, const Json& done, const fs::path& folder, const Sink& sink);
+void pack_result(const Order& order, const Json& done, const fs::path& folder, std::size_t emitted_files,
+                 const Sink& sink);
 
 struct Unpacked {
   std::string text;
   std::vector<fs::path> files;
   JobInputs inputs;
-  Names spared;  // a message for each of `files` that has a spare name
+  Names spared;      // a message for each file that is not under its own name
+  std::string life;  // of its job, or ""
+  std::size_t emitted_files = 0;
 };
 
 // Takes a result apart as it arrives, so that it needs no room but its files' own. Those get their names only
-// at publish(), and are removed if it never comes.
+// at publish(), once all are synced, and are removed if it never comes.
 class ResultReader {
  public:
   // Without a `folder` it keeps only the text. The drafts lie beside their files, or else in `drafts`.

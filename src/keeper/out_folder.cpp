@@ -1,17 +1,17 @@
 #include "keeper/out_folder.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include "folder/emitted_file.hpp"
 #include "folder/letter.hpp"
-#include "folder/result_file.hpp"
 #include "launch/mail.hpp"
-#include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
 namespace {
 
 constexpr std::size_t segments_filled_at_once = 64;
+constexpr std::size_t most_clashes_named = 10;  // the catalog keeps the message
 
 void read_sound_copy(BlobStore& blobs, const Blob& blob, const Sink& sink) {
   const std::optional<fs::path> file = blobs.find(blob);
@@ -55,17 +55,17 @@ void fill_from_holders(Machine& machine, const Json& request, const std::vector<
   }
 }
 
-void write_emitted(const Caller& caller, const Letter& file, const fs::path& drafts, Unpacked& result) {
-  std::optional<Draft> draft;
-  if (!read_letter(caller, file, [&] { return std::bind_front(&Draft::append, &draft.emplace(drafts)); }))
+void read_emitted(const Caller& caller, const Letter& file, const std::function<Sink()>& begin) {
+  if (!read_letter(caller, file, begin))
     throw std::runtime_error("no machine gave " + launch::describe_letter(true, file.name));
-  const fs::path wanted = drafts.parent_path() / plain_name(file.name);
-  if (std::ranges::count(result.files, wanted) > 0) {
-    result.spared.push_back(launch::shared_name_error(file.name));
-  } else if (const fs::path target = put_in_place(*draft, wanted, result.inputs.contains(wanted));
-             target != wanted) {
-    result.spared.push_back(launch::spared_message(wanted, target));
+}
+
+std::string list_clashes(Names spared) {
+  if (const std::size_t count = spared.size(); count > most_clashes_named) {
+    spared.resize(most_clashes_named);
+    spared.push_back(fmt::format("{} more files have spare names", count - most_clashes_named));
   }
+  return fmt::to_string(fmt::join(spared, "\ntroth: "));
 }
 
 }  // namespace
@@ -81,10 +81,10 @@ Json write_out(Machine& machine, const Json& request) {
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
-    for (const fs::path& file : result.files) OpenFile(file, O_RDONLY).sync();
-    for (const Json& file : request.at("emitted")) write_emitted(machine.caller, file, drafts, result);
-    sync_name(drafts);
-    return {{"written", true}, {"error", result.spared.empty() ? "" : result.spared.front()}};
+    for (const Letter& file : request.at("emitted").get<std::vector<Letter>>())
+      write_emitted(folder, file.name, std::bind_front(read_emitted, machine.caller, file), result, drafts);
+    miss_unlisted_files(result, request["emitted"].size());
+    return {{"written", true}, {"error", list_clashes(result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());

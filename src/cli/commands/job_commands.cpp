@@ -13,6 +13,7 @@
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
 #include "control/unfinished_files.hpp"
+#include "folder/emitted_file.hpp"
 #include "folder/set_aside.hpp"
 
 namespace troth::cli {
@@ -57,27 +58,49 @@ std::optional<keeper::Unpacked> read_stopped_cluster(const JobCommandOptions& op
   const fs::path& dir = options.where.dir;
   const keeper::JobName name(options.job);
   const Addressee job{name.id, name.key.empty() ? read_receipt(dir, name.id) : name.key};
-  const std::size_t emitted = options.with_emitted ? write_stored_files(stored_keepers(dir), job, out) : 0;
-  std::optional<keeper::Unpacked> result = read_stored_result(dir, options.job, out);
-  if (emitted == 0) return result;
-  const std::string doubt = fmt::format(
-      "these folders have {} of job {}'s emitted files, and only a running cluster knows whether that is all",
-      emitted, options.job);
-  if (!result) throw std::runtime_error(doubt);
-  result->spared.push_back(doubt);
+  const auto write_without_result = [&] {
+    keeper::Unpacked none;
+    none.inputs = keeper::JobInputs::unknown();
+    return options.with_emitted ? write_stored_files(stored_keepers(dir), job, out, none) : 0;
+  };
+  std::optional<keeper::Unpacked> result;
+  try {
+    result = read_stored_result(dir, options.job, out);
+  } catch (const std::runtime_error&) {
+    write_without_result();
+    throw;
+  }
+  if (!result) {
+    const std::size_t written = write_without_result();
+    if (written == 0) return std::nullopt;
+    throw std::runtime_error(
+        fmt::format("these folders have {} of job {}'s emitted files, and only a running cluster knows "
+                    "whether that is all",
+                    written, options.job));
+  }
+  if (!options.with_emitted || result->life.empty()) return result;
+  const std::size_t written = write_stored_files(stored_keepers(dir), {name.id, result->life}, out, *result);
+  if (written < result->emitted_files) {
+    result->spared.push_back(
+        fmt::format("these folders have {} of job {}'s {} emitted files; start the cluster, or give a folder "
+                    "that has every keeper's",
+                    written, options.job, result->emitted_files));
+  }
   return result;
 }
 
 keeper::Unpacked fetch_with_emitted(Client& client, const JobCommandOptions& options, const fs::path& out) {
   const Json job = summary_of(client, options.job);
-  if (!job.contains("emitted_files")) return fetch_result(client, options.job, out);  // it is set aside
   remark_on_namesakes(job);
+  if (!job.contains("emitted_files")) {  // it is set aside
+    keeper::Unpacked result = fetch_result(client, options.job, out, job);
+    miss_unlisted_files(result, 0);
+    return result;
+  }
   EmittedFiles emitted(client, {job.at("id"), job.at("life")}, out);
   if (options.follow || job["emitted_files"] > 0) emitted.deliver(options.follow);
-  keeper::Unpacked result = fetch_result(client, options.job, out, job["life"]);
-  const bool had_ended = keeper::has_ended(job.at("state"));
-  if (!had_ended) emitted.deliver(false);  // it is done now, and may have emitted more meanwhile
-  require_distinct_names(client, had_ended ? job : summary_of(client, options.job), result.files);
+  keeper::Unpacked result = fetch_result(client, options.job, out, job);
+  emitted.deliver_rest(result);
   if (!emitted.problem().empty()) result.spared.push_back(emitted.problem());
   return result;
 }

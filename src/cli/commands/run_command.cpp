@@ -50,17 +50,18 @@ int report(const RunOptions& options, Client& client, const Json& job, const fs:
     if (!job_folder.empty()) {
       keep_outcome(job_folder, client, job, out);
       remark("the job's report and output are in {}\n", job_folder.string());
-      require_distinct_names(client, job, keeper::list_folder(job_folder / "files"));
     } else if (job.value("result_files", 0) > 0) {
-      const keeper::Unpacked result = fetch_result(client, id, out);
+      keeper::Unpacked result = fetch_result(client, id, out, job);
+      EmittedFiles(client, {id, result.life}, out, result.emitted_files).deliver_rest(result);
       announce_files(result);
-      require_distinct_names(client, job, result.files);
     }
-    if (job.contains("undelivered")) throw std::runtime_error(job["undelivered"].get<std::string>());
   });
+  const std::string undelivered = job.value("undelivered", "");
+  if (!undelivered.empty()) remark("troth: {}\n", undelivered);
   if (options.job.trace) try_to([&] { remark("{}\n", write_trace(client, job, {}, {}, out)); });
   int status = 1;
-  if (try_to([&] { status = print_outcome(job, options.json); }) && written) return status;
+  if (try_to([&] { status = print_outcome(job, options.json); }) && written && undelivered.empty())
+    return status;
   point_to_result(job);
   return 1;
 }

@@ -3,6 +3,8 @@
 #include <fstream>
 
 #include "cli/commands/logs.hpp"
+#include "cli/delivered_files.hpp"
+#include "cli/emitted_files.hpp"
 #include "cli/output.hpp"
 #include "cli/submission.hpp"
 #include "launch/spared_inputs.hpp"
@@ -36,7 +38,7 @@ void offer_file(const fs::path& file, const fs::path& out) {
 
 void require_writable(const fs::path& folder) {
   try {
-    fs::create_directories(folder);
+    make_durable_folder(folder);
     keeper::Draft(folder).append("probe");
   } catch (const std::system_error& error) {
     throw std::runtime_error(fmt::format("cannot write to {} ({}); name another folder with --out",
@@ -56,8 +58,7 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
   const auto keep = [&](const char* name, const std::string& text) {
     keeper::Draft draft(folder);
     draft.append(text);
-    draft.publish(folder / name);
-    sync_file(folder / name);
+    put_in_place(draft, folder / name);
   };
   if (job.at("state") == "done") {
     const std::string text = job.at("result");
@@ -65,14 +66,12 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
   }
   keep("undelivered.json", keeper::to_text(job) + "\n");
   std::exception_ptr failure;
-  std::string spared;
   if (job.value("result_files", 0) > 0) {
-    const keeper::Unpacked result = fetch_result(client, job.at("id"), folder / "files");
+    keeper::Unpacked result = fetch_result(client, job.at("id"), folder / "files", job);
     for (const fs::path& file : result.files) {
-      sync_file(file);
       if (const fs::path target = out / file.filename(); result.inputs.contains(target)) {
         if (keeper::has_content(target, keeper::identify(file))) continue;
-        spared += (spared.empty() ? "" : "\ntroth: ") + launch::spared_message(target, file);
+        result.spared.push_back(launch::spared_message(target, file));
         continue;
       }
       try {
@@ -84,9 +83,9 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
         failure = std::current_exception();
       }
     }
+    EmittedFiles(client, {job["id"], result.life}, out, result.emitted_files).deliver_rest(result);
+    require_none_spared(result);  // with a report, a script would take the input for the result
   }
-  // With a report, a script would take the input for the result.
-  if (!spared.empty()) throw std::runtime_error(spared);
   fs::rename(folder / "undelivered.json", folder / report_file);
   sync_name(folder / report_file);
   if (failure) std::rethrow_exception(failure);

@@ -407,17 +407,21 @@ void Attempt::on_done(const Json& message) {
     share_.figures = figures;
     events_.on_share();
   });
-  in_background([&machine = machine_, order = order_, prepared = prepared_, message, then] {
+  in_background([&machine = machine_, order = order_, prepared = prepared_, over = over_, message, then] {
     try {
       const fs::path folder = prepared->folder / "result";
       Json figures = message;
-      for (const char* key : {"type", "text_file", "text_blob", "files", "spread"}) figures.erase(key);
+      for (const char* key : {"type", "text_file", "text_blob", "files", "spread", "may_have_emitted"})
+        figures.erase(key);
       const fs::path text = folder / message.at("text_file").get<std::string>();
       if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
       if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
       figures["result_files"] = message.value("files", Json::array()).size();
+      MailCarrier mail(machine, {.job = order.submission.id, .life = order.life, .over = over});
+      const std::size_t emitted =
+          order.has_emitted || message.value("may_have_emitted", false) ? mail.count_emitted() : 0;
       const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, sink); });
+          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, emitted, sink); });
       then(result, figures, "");
     } catch (const std::exception& error) {
       then(Blob{}, Json(), std::string(error.what()));

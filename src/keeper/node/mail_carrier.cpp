@@ -117,4 +117,11 @@ std::optional<Json> MailCarrier::await_messages(std::size_t seen) {
   return ask_coordinator("letters", {{"emitted", false}, {"after", seen}});
 }
 
+std::size_t MailCarrier::count_emitted() {
+  const std::optional<Json> answer =
+      ask_coordinator("letters", {{"emitted", true}, {"name", ""}, {"at_once", true}});
+  if (!answer) throw std::runtime_error("the attempt is over");
+  return answer->at("count");
+}
+
 }  // namespace troth::keeper

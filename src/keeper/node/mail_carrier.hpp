@@ -32,6 +32,8 @@ class MailCarrier {
   [[nodiscard]] Verdict fetch(Errand message);
   // The coordinator's answer for the messages after the first `seen`. None once the attempt is over.
   [[nodiscard]] std::optional<Json> await_messages(std::size_t seen);
+  // Of all the job's attempts. Throws once this one is over.
+  [[nodiscard]] std::size_t count_emitted();
 
  private:
   [[nodiscard]] std::optional<Json> ask_coordinator(const std::string& type, Json request);

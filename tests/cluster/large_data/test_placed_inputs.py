@@ -1,9 +1,13 @@
 """Inputs that are read where they lie, and results that machines write to a shared folder."""
 
 import os
+import re
+import shutil
 import signal
+import subprocess
+import unittest
 
-from harness import eventually
+from harness import BIN, eventually
 from striped import PIECES, STRIPES, StripedCase, spoil
 
 
@@ -64,6 +68,10 @@ class SourceTest(PlacedCase):
         for given, words in (("x=@a/f", "does not have"), ("x=@a", "NAME=@JOB/FILE"), ("=@a/f", "NAME=@JOB/FILE")):
             self.assert_refused(words, "submit", "--dir", self.dir, "--input", given, "--", STRIPES, "read", "x")
         self.write(pieces=2)
+        (self.scratch / "y").touch()
+        for option in ("--input", "--shared-input"):
+            self.assert_refused("two inputs are named 'y'", "submit", "--dir", self.dir, "--input", "y=@a/first",
+                                option, "y", "--", STRIPES)
         self.assertIn("job a has no file other", self.wait(self.read("a/other"), "failed")["error"])
         older = self.submit(options=("--input", "x=@a/first"))
         self.assertIn("build it again", self.wait(older, "failed")["error"])
@@ -124,6 +132,41 @@ class SharedFolderTest(PlacedCase):
         self.assertIn(f"the shared input {file} has changed", self.wait(running, "failed")["error"])
         self.assertIn("first cannot be read", self.wait(queued, "failed")["error"])
         self.assert_refused("not a file or a folder", "submit", "--dir", self.dir, "--shared-input", "x", "--", STRIPES)
+
+    def test_a_shared_input_that_has_moved_is_not_replaced(self) -> None:
+        self.up()
+        (self.scratch / "project").mkdir()
+        for name in ("first", "start"):
+            (self.scratch / "project" / name).write_text(f"the {name} of all")
+        self.write("--shared-input", "project/first", pieces=2)
+        moved = (self.scratch / "project").rename(self.scratch / "moved")
+        self.assert_refused("was not replaced", "result", "--dir", self.dir, "a", "--out", moved)
+        self.assertEqual((moved / "first").read_text(), "the first of all")
+        (moved / "first.result").rename(moved / "first")
+        self.assert_files_right(moved, 2)
+
+    @unittest.skipUnless(shutil.which("strace"), "needs strace")
+    def test_each_file_is_synced_before_it_gets_its_name_and_each_folder_after(self) -> None:
+        def traced(log: str, *command: object) -> "subprocess.Popen[bytes]":
+            tracer = ["strace", "-f", "--seccomp-bpf", "-y", "-e", "trace=fsync,/^rename", "-o", log]
+            return subprocess.Popen([*tracer, BIN / "troth", *map(str, command)], env=self.environment, cwd=self.scratch)
+
+        self.up()
+        self.troth("down")
+        keeper = traced("keeper", "keeper", "--dir", self.folder("m0"))
+        self.addCleanup(keeper.wait)
+        self.addCleanup(self.clean_up)
+        eventually("it listens", lambda: self.attempt("ready", "--dir", self.dir, "--machines", 1)[0] == 0)
+        self.write("--out", "by-keeper/out", pieces=2)
+        self.assertEqual(traced("client", "result", "--dir", self.dir, "a", "--out", "by-client/out").wait(), 0)
+        self.assertIn("/by-client>", (self.scratch / "client").read_text())
+        for writer in ("keeper", "client"):
+            calls = (self.scratch / writer).read_text()
+            renames = list(re.finditer(rf'/([^/"]+)", .*by-{writer}/out/[a-z]+"', calls))
+            self.assertEqual(len(renames), len(os.listdir(self.direct(2))))
+            for rename in renames:
+                self.assertTrue(f"/{rename[1]}>" in calls[:rename.start()], f"the {writer} did not sync it first")
+                self.assertTrue(f"by-{writer}/out>" in calls[rename.end():], f"the {writer} did not sync its name")
 
     def test_machines_write_their_own_pieces_to_the_folder(self) -> None:
         self.up(3)

@@ -4,6 +4,7 @@
 //        pen_pal sweep COUNT BAD GATE  groups emit out-K, but BAD throws; the last waits until GATE exists
 //        pen_pal chorus COUNT      groups emit in-K as out-K
 //        pen_pal write NAME TEXT...  emits each pair; the result has the file "result"
+//        pen_pal lapse COUNT       groups emit out-K and drop the future, but the contents of out-1 fail
 //        pen_pal maybe             a droppable task emits
 //        pen_pal sum               adds the doubles of the message "terms"
 #include <filesystem>
@@ -44,6 +45,12 @@ troth::future<void> solve(Count index, Count bad, const std::string& gate) {
   return troth::emit(out(index), std::vector<Count>(index, index));
 }
 
+std::string attempt(Count index) {
+  if (index == 1) throw troth::user_error("resonance");
+  return out(index);
+}
+void emit_and_forget(Count index) { troth::emit(out(index), troth::spawn<attempt>(index)); }
+
 troth::future<void> repeat(Count index) { return troth::emit(out(index), troth::receive(in(index))); }
 
 troth::task<troth::report> after_all(std::vector<troth::future<void>> files) {
@@ -68,9 +75,10 @@ troth::future<troth::report> in_groups(const std::vector<std::string>& words) {
   for (Count index = 0, count = std::stoull(words.at(1)); index < count; ++index) {
     const troth::hints group{
         .priority = static_cast<std::int64_t>(index), .team = troth::part(index, count), .group = true};
-    files.push_back(words[0] == "chorus" ? troth::spawn<repeat>(group, index)
-                                         : troth::spawn<solve>(group, index, std::stoull(words.at(2)),
-                                                               index + 1 == count ? words.at(3) : ""));
+    files.push_back(words[0] == "lapse"    ? troth::spawn<emit_and_forget>(group, index)
+                    : words[0] == "chorus" ? troth::spawn<repeat>(group, index)
+                                           : troth::spawn<solve>(group, index, std::stoull(words.at(2)),
+                                                                 index + 1 == count ? words.at(3) : ""));
   }
   return troth::spawn<after_all>(files);
 }
@@ -79,7 +87,7 @@ troth::future<troth::report> root(const std::vector<std::string>& words) {
   const std::string& mode = words.at(0);
   if (mode == "echo") return troth::spawn<echo>(Count{0}, troth::receive(in(0)));
   if (mode == "sum") return troth::spawn<sum>(troth::receive<double>("terms"));
-  if (mode == "sweep" || mode == "chorus") return in_groups(words);
+  if (mode == "sweep" || mode == "chorus" || mode == "lapse") return in_groups(words);
   if (mode == "maybe")
     return troth::spawn<after_all>(std::vector{troth::spawn<repeat>({.droppable = true}, Count{0})});
   if (mode == "write") {

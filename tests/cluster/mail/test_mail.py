@@ -9,6 +9,7 @@ import struct
 import subprocess
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, decay, eventually
+from lives.test_set_aside import SetAsideCase
 
 PEN_PAL = BIN.parent / "tests/pen_pal"
 
@@ -104,6 +105,14 @@ class DirectTest(MailCase):
         run = self.direct("gather", 30, TROTH_MESSAGES=self.scratch)
         self.assertEqual(run.communicate(timeout=PATIENCE_SECONDS), ("60\n", ""))
 
+    def test_a_message_that_comes_after_it_was_dropped_leaves_no_file(self) -> None:
+        run = self.direct("gather", 1, TROTH_MESSAGES=self.scratch)
+        self.assertRaises(subprocess.TimeoutExpired, run.wait, 0.5)
+        for name in ("never read", "in-0"):
+            (self.scratch / name).touch()
+        self.assertEqual(run.communicate(timeout=PATIENCE_SECONDS), ("0\n", ""))
+        self.assertEqual(list(self.out.glob(".*")), [])
+
     def test_misuse_is_named(self) -> None:
         self.assert_fails("name the folder of its messages with TROTH_MESSAGES", "echo")
         (self.scratch / "terms").write_bytes(bytes(12))
@@ -113,6 +122,10 @@ class DirectTest(MailCase):
         self.assert_fails("over the limit of 255 bytes", "write", "n" * 256, "text")
         self.assert_fails("'twice' has other bytes already", "write", "twice", "one", "twice", "two")
         self.assert_fails("'result' has the name of an emitted file", "write", "result", "text")
+
+    def test_a_file_that_cannot_be_made_fails_the_job_after_the_others(self) -> None:
+        self.assert_fails("'out-1' could not be made: resonance", "lapse", 3)
+        self.assertEqual(self.written(), {"out-0": b"out-0", "out-2": b"out-2"})
 
     def test_an_input_is_not_replaced(self) -> None:
         self.out.mkdir()
@@ -175,8 +188,6 @@ class CommandsTest(MailCase):
         self.assertIn("'twice' has other bytes already", twice["error"])
         self.assertEqual(self.wait(self.pen_pal("write", "twice", "one", "twice", "one"))["emitted_files"], 1)
         self.assertIn("over the limit of 1 GiB", self.wait(self.pen_pal("flood", 1, (1 << 30) + 1), "failed")["error"])
-        clash = self.pen_pal("write", "result", "text")
-        self.assert_refused("has the name of an emitted file", "result", "--dir", self.dir, clash, "--follow")
         (self.scratch / "mesh").write_text("precious")
         job = self.pen_pal("write", "mesh", "text")
         self.assert_refused("was not replaced", "result", "--dir", self.dir, job, "--follow")
@@ -194,6 +205,66 @@ class CommandsTest(MailCase):
         for index in range(3):
             self.send(job, f"in-{index}", b"ab")
         self.assertEqual(self.wait(job)["result"], "3000")
+
+
+class DeliveryTest(MailCase, SetAsideCase):
+    def test_no_file_takes_the_place_of_another_and_each_clash_is_named(self) -> None:
+        def assert_both_kept(*command: object) -> None:
+            status, _, errors = self.attempt(*command)
+            self.assertEqual(status, 1, errors)
+            self.assertIn("'result' has the name of an emitted file", errors)
+            self.assertIn("mesh is an input of the job", errors)
+            self.assertEqual(self.written(), {"mesh": b"precious", "mesh.result": b"out/mesh",
+                                              "result": b"", "result.result": b"text"})
+            for name in self.written().keys() - {"mesh"}:
+                (self.out / name).unlink()
+
+        self.out.mkdir()
+        (self.out / "mesh").write_text("precious")
+        program = ("--out", self.out, "--", PEN_PAL, "write", "result", "text", "mesh", "out/mesh")
+        assert_both_kept("run", "--workers", 1, *program)
+        self.up()
+        job = self.troth("submit", *program).strip()
+        assert_both_kept("wait", "--dir", self.dir, job)
+        assert_both_kept("result", "--dir", self.dir, job, "--out", self.out)
+        self.troth("down")
+        assert_both_kept("result", "--dir", self.dir, job, "--out", self.out)
+
+    def test_stopped_folders_know_how_many_files_a_done_job_has(self) -> None:
+        self.up(2)
+        earlier = self.pen_pal("echo")  # whose last attempt emits nothing
+        self.talk(earlier, 2)
+        self.troth("hold", earlier)
+        self.send(earlier, "in-2", b"")
+        self.troth("resume", earlier)
+        self.release()
+        jobs = [earlier, self.pen_pal("flood", 2, 10), self.pen_pal("sweep", 2, 99, self.release_file)]
+        for job in jobs:
+            self.wait(job)
+        self.troth("down")
+        for job in jobs:
+            self.troth("result", job, "--out", self.out)
+            self.assertEqual(self.written().keys(), {"out-0", "out-1"})
+            shutil.rmtree(self.out)
+        for left, lose in ((1, lambda file: os.truncate(file, file.stat().st_size + 1)), (0, os.unlink)):
+            for file in self.copies()[f"out-{left}"]:
+                lose(file)
+            for job in jobs:
+                self.assert_refused(f"have {left} of job {job}'s 2 emitted files", "result", "--dir", self.dir, job)
+
+    def test_a_result_that_is_set_aside_misses_its_emitted_files(self) -> None:
+        self.up()
+        self.back_up("m0/catalog")
+        self.troth("up")
+        job = self.pen_pal("write", "answer", "text")
+        name = f"{job}@{self.wait(job)['life']}"
+        self.restore("m0/catalog")
+        self.troth("up")
+        self.await_set_aside(name)
+        self.assert_refused("has lost 1 of the job's 1 emitted files", "result", "--dir", self.dir, name)
+        self.troth("down")
+        self.troth("result", name, "--out", self.out)
+        self.assertEqual(self.written(), {"answer": b"text", "result": b""})
 
 
 class RunTest(MailCase):
@@ -301,6 +372,16 @@ class LossesTest(MailCase):
         self.talk(job)
         self.assert_echoed(job)
 
+    def test_a_job_that_has_emitted_keeps_to_machines_that_compute_alike(self) -> None:
+        self.environment["TZ"] = "UTC0"
+        self.up()
+        job = self.troth("submit", "--no-checkpoints", "--keeper-env", "TZ", "--", PEN_PAL, "echo").strip()
+        self.talk(job, 1)
+        self.troth("down")
+        self.environment["TZ"] = "JST-9"
+        self.up()
+        self.assertIn("its nodes have time_zone=", self.wait(job, "failed")["error"])
+
     def test_a_message_whose_every_copy_is_gone_is_named(self) -> None:
         self.up()
         first, job = self.pen_pal("echo"), self.pen_pal("sum")
@@ -324,6 +405,12 @@ class GroupsTest(MailCase):
         self.troth("result", job, "--follow", "--out", self.out)
         self.assertEqual(self.written(), {f"out-{index}": struct.pack("<Q", index) * index for index in range(12)})
         self.assertFalse(self.wait(job)["groups"]["given_up"])
+
+    def test_a_file_that_a_group_cannot_make_fails_the_job_after_the_others(self) -> None:
+        self.up(2)
+        job = self.pen_pal("lapse", 6)
+        self.assertIn("'out-1' could not be made: resonance", self.wait(job, "failed")["error"])
+        self.assertEqual(self.job(job)["emitted_files"], 5)
 
     def test_groups_that_wait_for_messages_do_not_starve_the_others(self) -> None:
         self.up(2)

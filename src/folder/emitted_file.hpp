@@ -1,0 +1,20 @@
+// Writing a job's emitted files where its result's files go.
+#pragma once
+
+#include "folder/result_file.hpp"
+
+namespace troth::keeper {
+
+// It calls `begin` for each copy that it tries, which returns where the bytes go. It throws if none is sound.
+using EmittedBytes = std::function<void(const std::function<Sink()>& begin)>;
+
+// Writes one, whole and synced, and returns where. It takes the place of none of the result's inputs or
+// files: it gets a spare name instead, and `result.spared` says so. Its draft lies in `drafts`, or else
+// beside it.
+fs::path write_emitted(const fs::path& folder, const std::string& name, const EmittedBytes& bytes,
+                       Unpacked& result, const fs::path& drafts = {});
+
+// Adds to `result.spared` if the job has emitted more than the catalog lists, as after a restore.
+void miss_unlisted_files(Unpacked& result, std::size_t listed);
+
+}  // namespace troth::keeper
