@@ -148,8 +148,8 @@ class SharedFolderTest(PlacedCase):
     @unittest.skipUnless(shutil.which("strace"), "needs strace")
     def test_each_file_is_synced_before_it_gets_its_name_and_each_folder_after(self) -> None:
         def traced(log: str, *command: object) -> "subprocess.Popen[bytes]":
-            tracer = ["strace", "-f", "--seccomp-bpf", "-y", "-e", "trace=fsync,/^rename", "-o", log]
-            return subprocess.Popen([*tracer, BIN / "troth", *map(str, command)], env=self.environment, cwd=self.scratch)
+            tracer = ["strace", "-f", "--seccomp-bpf", "-y", "-e", "trace=fsync,/^rename", "-o", log, BIN / "troth"]
+            return subprocess.Popen([*tracer, *map(str, command)], env=self.environment, cwd=self.scratch)
 
         self.up()
         self.troth("down")
