@@ -56,16 +56,22 @@ std::int64_t nanoseconds_of(const statx_timestamp& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-// Every start writes the address, whose time a copy may have kept. A line of the log begins with its own.
-bool ran_before_birth(const fs::path& dir) {
+// How the time that begins the log's last line compares with the folder's birth, if both are known.
+std::partial_ordering log_against_birth(const fs::path& dir) {
   const std::int64_t born = home_of(dir).born;
-  struct statx state {};
-  if (::statx(AT_FDCWD, (dir / address_file).c_str(), 0, STATX_MTIME, &state) == 0 &&
-      nanoseconds_of(state.stx_mtime) < born)
-    return true;
   const std::string birth = log_time(born / 1'000'000);
   const std::string logged = last_line(dir / log_file).substr(0, birth.size());
-  return logged.starts_with('2') && logged.ends_with('Z') && logged < birth;
+  if (born == 0 || !logged.starts_with('2') || !logged.ends_with('Z'))
+    return std::partial_ordering::unordered;
+  return logged <=> birth;
+}
+
+// Every start writes the address, whose time a copy may have kept.
+bool ran_before_birth(const fs::path& dir) {
+  struct statx state {};
+  return std::is_lt(log_against_birth(dir)) ||
+         (::statx(AT_FDCWD, (dir / address_file).c_str(), 0, STATX_MTIME, &state) == 0 &&
+          nanoseconds_of(state.stx_mtime) < home_of(dir).born);
 }
 
 // For a folder with no Home. Each release has left a little more than the one before.
@@ -79,6 +85,10 @@ bool shows_copying(const fs::path& dir, const Config& config) {
     return true;
   if (std::error_code absent;
       then.lock_inode == 0 && !config.last_dir.empty() && !fs::equivalent(dir, config.last_dir, absent))
+    return true;
+  // Releases that noted no place leave only their log to prove that a keeper has run in this very folder.
+  if (then.lock_inode == 0 && config.last_dir.empty() && config.last_port != 0 &&
+      !std::is_gteq(log_against_birth(dir)))
     return true;
   // With both options, the address may be a gateway's.
   const bool was_bound = config.advertise.empty() || parse_endpoint(config.listen).host.empty();
@@ -107,7 +117,8 @@ bool is_copied(const fs::path& dir, const Config& config) {
 void refuse_copied(const std::string& dir) {
   throw std::runtime_error(
       fmt::format("{} is a copy of a keeper's folder. Give --restored if it takes the place of its original, "
-                  "which will never run again, or --copy to make another cluster with the same jobs",
+                  "which will never run again, or --copy to make another cluster with the same jobs. An "
+                  "original from e7665cb or earlier may need --restored once too",
                   dir));
 }
 

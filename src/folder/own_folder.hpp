@@ -8,8 +8,8 @@ namespace troth::keeper {
 
 [[nodiscard]] Home home_of(const fs::path& dir);
 
-// Whether `config`, which is in `dir`, was saved in another folder. An earlier version's is taken as its own
-// unless something shows otherwise. Requires: this process does not hold the lock.
+// Whether `config`, which is in `dir`, was saved in another folder. So it is taken to be if an earlier
+// version has left no proof of the contrary. Requires: this process does not hold the lock.
 [[nodiscard]] bool is_copied(const fs::path& dir, const Config& config);
 // Asks the user what it is.
 [[noreturn]] void refuse_copied(const std::string& dir);

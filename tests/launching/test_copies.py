@@ -206,11 +206,20 @@ class CopyTest(ClusterTest):
         time.sleep(0.1)  # the clock that dates a folder lags by a tick
         self.assert_copies_are_asked("-r")
 
-    def test_or_by_the_times_that_the_copy_has_kept(self) -> None:
+    def test_without_a_log_its_copies_and_its_original_are_all_asked(self) -> None:
         self.outdate("home", "last_dir", "last_address")
         for log in self.dir.glob("machines/*/keeper.log"):
             log.unlink()
-        self.assert_copies_are_asked("-a")
+        for how in ("-r", "-a"):
+            copy = self.scratch / f"copy{how}"
+            subprocess.run(["cp", how, self.dir, copy], check=True)
+            self.assert_refused("--restored", "up", "--dir", copy)
+            self.assert_refused("--restored", "keeper", "--dir", copy / "machines/m1", "--detach")
+        self.assert_refused("--restored", "up", "--dir", self.dir)
+        self.troth("up", "--restored")
+        self.succeed("up", "--dir", copy, "--copy")
+        self.succeed("delete", "--dir", copy, "nightly")
+        self.assertEqual(self.troth("result", "nightly"), "tuesday\n")
 
     def test_so_is_one_from_another_host(self) -> None:
         self.outdate("home", "last_dir")

@@ -1,6 +1,5 @@
 """What the catalog and the credentials still get wrong. journal/catalog-limits.md says why."""
 
-import json
 import shutil
 
 from harness import ClusterTest, eventually
@@ -52,17 +51,3 @@ class CatalogTest(ClusterTest):
         self.succeed("ready", "--dir", self.scratch / "m3", "--machines", 3)
         self.start_keepers("m2")
         self.succeed("ready", "--dir", self.scratch / "m3", "--machines", 4, "--timeout", 30)
-
-    def test_a_copy_of_an_old_releases_folder_with_no_dates_is_asked(self) -> None:
-        self.up()
-        self.troth("down")
-        own = self.folder("m0")
-        # As e7665cb left it under a service manager.
-        (own / "keeper.lock").write_text("")
-        for name in ("keeper.spare", "keeper.log"):
-            (own / name).unlink()
-        settings = json.loads((own / "keeper.json").read_text())
-        del settings["last_dir"], settings["home"]
-        (own / "keeper.json").write_text(json.dumps(settings))
-        copy = shutil.copytree(own, self.scratch / "copy", copy_function=shutil.copy)
-        self.assertNotEqual(self.attempt("keeper", "--dir", copy, "--detach")[0], 0, "it started unasked")

@@ -1,6 +1,7 @@
 """A cluster that any release left on the disk opens whole. The archives are from record.py, and never change."""
 
 import ctypes
+import datetime
 import hashlib
 import json
 import pathlib
@@ -38,6 +39,8 @@ class ReleasesTest(ReleaseCase):
     def pass_for_the_original(self, machine: pathlib.Path) -> None:
         """Leaves what that release would have noted in this very folder, so that it is upgraded in place."""
         (machine / "address").touch()
+        now = datetime.datetime.now(datetime.timezone.utc)
+        (machine / "keeper.log").write_text(f"{now:%FT%T}.{now.microsecond // 1000:03}Z stopping\n")
         lock = machine / "keeper.lock"
         if note := lock.read_text():
             inodes = {"folder_inode": machine.stat().st_ino, "lock_inode": lock.stat().st_ino}
