@@ -11,7 +11,8 @@ namespace troth::keeper {
 namespace {
 
 constexpr std::size_t segments_filled_at_once = 64;
-constexpr std::size_t most_clashes_named = 10;  // the catalog keeps the message
+constexpr std::uint64_t read_back_bytes = 8 << 20;  // at each opening of a file
+constexpr std::size_t most_clashes_named = 10;      // the catalog keeps the message
 
 void read_sound_copy(BlobStore& blobs, const Blob& blob, const Sink& sink) {
   const std::optional<fs::path> file = blobs.find(blob);
@@ -52,6 +53,16 @@ void fill_from_holders(Machine& machine, const Json& request, const std::vector<
                    {"checks", checks}},
                   table_of(std::span(filling.landings)));
     });
+  }
+}
+
+void read_back(const fs::path& file, std::span<const launch::Extent> extents) {
+  evict(file);
+  for (std::size_t count = 0; !extents.empty(); extents = extents.subspan(std::exchange(count, 0))) {
+    for (std::uint64_t bytes = 0; count < extents.size() && bytes < read_back_bytes;)
+      bytes += extents[count++].bytes;
+    if (!read_extents(file, extents.first(count)))
+      throw Refusal("a file reads otherwise than it was written");
   }
 }
 
@@ -98,16 +109,13 @@ void fill_out(Machine& machine, Connection& asker, const Json& request) {
   const std::vector<fs::path> files(names.begin(), names.end());
   const Filling filling{request.at("segment"), files, rows_of<Landing>(asker.receive_attachment(request))};
   asker.send(asker.keep_alive([&] {
+    std::map<std::uint64_t, std::vector<launch::Extent>> by_file;
+    for (const auto& [extent, file, position] : filling.landings)
+      by_file[file].emplace_back(extent).offset = position;
     const bool checks = request.at("checks");
     if (!checks) read_sound_copy(machine.blobs, filling.segment, filling.sink());
-    std::set<std::uint64_t> seen;
-    for (auto [extent, file, position] : filling.landings) {
-      if (seen.insert(file).second)
-        checks ? evict(files.at(file)) : OpenFile(files.at(file), O_WRONLY).sync();
-      extent.offset = position;
-      if (checks && !read_extents(files[file], {&extent, 1}))
-        throw Refusal("a file reads otherwise than it was written");
-    }
+    for (const auto& [file, extents] : by_file)
+      checks ? read_back(files.at(file), extents) : OpenFile(files.at(file), O_WRONLY).sync();
     return Json::object();
   }));
 }

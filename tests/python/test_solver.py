@@ -2,6 +2,7 @@
 
 import concurrent.futures as futures
 import struct
+import sys
 from unittest import mock
 
 import meshio
@@ -89,6 +90,16 @@ class ServiceTest(SolverTest):
             scales = 2.0 ** np.arange(8)
             np.testing.assert_array_equal(list(pool.map(lu.solve, np.outer(scales, ones))), np.outer(scales, first))
         self.assertFalse(lu.solve(0 * ones).any())
+
+    def test_a_solver_counts_as_open_at_every_step_of_a_call(self):
+        lu = troth.bem.factor(self.cluster(), seafloor=300)
+        seen = set()
+        sys.setprofile(lambda *event: seen.add(lu in troth._solver.open_solvers))  # as another thread would look
+        try:
+            lu.solve(np.ones(300))
+        finally:
+            sys.setprofile(None)
+        self.assertEqual(seen, {True})
 
     def test_what_cannot_be_solved_is_an_error(self):
         cluster = self.cluster()

@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t named_obstacles = 3;
-// A forecast of the time that is left is too rough to refuse a restart that is this short.
 constexpr Duration least_final_cut = 1s;
+// A forecast of the time that is left is too rough to refuse a restart that is this short.
 constexpr Duration cheap_restart = 5s;
 
 class Allotter {

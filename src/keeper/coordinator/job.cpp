@@ -428,9 +428,11 @@ std::vector<KeptFile> Job::kept_files() const {
 
 bool Job::keeps(const std::string& hash) const {
   if (mailbox_ && mailbox_->keeps(hash)) return true;
-  return std::ranges::any_of(keeper::kept_files(saved_), [&](const KeptFile& file) {
-    return std::ranges::count(file.blobs, hash, &Blob::hash) > 0;
-  });
+  const auto has_it = [&](const std::vector<Blob>& blobs) {
+    return std::ranges::count(blobs, hash, &Blob::hash) > 0;
+  };
+  return (saved_.state == "done" && std::ranges::any_of(saved_.segments, has_it, &KeptFile::blobs)) ||
+         has_it(kept_blobs(saved_));
 }
 
 bool Job::repairing() const {
