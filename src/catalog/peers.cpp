@@ -62,12 +62,10 @@ void Peers::adopt(const Layout& layout) {
   for (const Holder& holder : layout.holders) note_contact(holder.machine, holder.contact);
 }
 
-bool Peers::note_forgotten(const std::vector<std::string>& machines) {
+void Peers::note_forgotten(const std::vector<std::string>& machines) {
   const std::scoped_lock lock(mutex_);
-  const Forgotten before = layout_.forgotten;
   for (const std::string& machine : machines) add_forgotten(layout_, {{machine, layout_.era}});
   pace_.quicken();
-  return layout_.forgotten != before;
 }
 
 bool Peers::is_rival(const Layout& layout) const {

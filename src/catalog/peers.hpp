@@ -51,8 +51,7 @@ class Peers {
   [[nodiscard]] std::optional<Layout> opposed() const;
   // Whether a newer fork has only just been heard of, so that its voters may be about to answer.
   [[nodiscard]] bool awaits_opponents() const;
-  // Returns whether that is news.
-  bool note_forgotten(const std::vector<std::string>& machines);
+  void note_forgotten(const std::vector<std::string>& machines);
 
   void introduce(const std::string& contact);                           // greet it now
   void remind(const std::string& machine, const std::string& contact);  // greet it if a holder is missed

@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration holder_tick = 500ms;
 constexpr Duration other_tick = 1s;
+constexpr Duration removal_patience = 20s;
 
 std::string digest_of_all(const std::vector<Record>& records) {
   keeper::Checksum checksum;
@@ -333,7 +334,16 @@ void Service::note_forgotten(const std::vector<std::string>& machines) {
   };
   // The note belongs to an era, so this machine first hears of the newest.
   ask_holders("greet");
-  if (peers.note_forgotten(machines)) ask_holders("update_notebook");
+  // Until a healer has removed a holder, a restart would wait for it. One that answers may never be removed.
+  const Instant deadline = now() + removal_patience;
+  const auto is_awaited = [&](const Holder& holder) {
+    return std::ranges::count(machines, holder.machine) > 0 &&
+           !peers.ask(holder, "greet", nullptr, now() + Peers::holder_silence).value;
+  };
+  while (std::ranges::any_of(peers.layout().holders, is_awaited) && parts_->network.rest(deadline))
+    peers.hurry();
+  peers.note_forgotten(machines);
+  ask_holders("update_notebook");
 }
 
 void Service::vouch_for(const std::vector<Record>& records, Canvass canvass) {

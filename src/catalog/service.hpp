@@ -152,7 +152,7 @@ class Service {
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
 
   // The operator has given up those machines while the catalog worked. If they return with writes from before
-  // a restore, they do not stop it.
+  // a restore, they do not stop it. It waits up to 20 s for the holders among them to be removed.
   void note_forgotten(const std::vector<std::string>& machines);
 
   // Says that these are all the records, and that from now on only this machine writes. If a site's etcd then
