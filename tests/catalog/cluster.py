@@ -16,8 +16,12 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
+from later_etcd import applied_index, logged_index
+
 Message = dict[str, Any]
 PATIENCE_SECONDS = 60
+# Addresses of this process's own, so that no other takes a machine's port while that is down.
+SUBNET = f"127.{1 + os.getpid() // 256 % 254}.{os.getpid() % 256}"
 
 
 class Status(enum.IntEnum):
@@ -40,6 +44,12 @@ def is_running(pid: int) -> bool:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
     except OSError:
         return False
+
+
+def await_in_log(machine: "Machine", key: str) -> None:
+    """A write is confirmed once a quorum has it. Another member may not even have made its log by then."""
+    logs = "etcd-*/member/wal/*.wal"
+    wait_until(lambda: any(key.encode() in log.read_bytes() for log in machine.dir.glob(logs)), "its log has it")
 
 
 class Process:
@@ -100,7 +110,7 @@ class Machine:
             "name": self.name,
             "dir": str(self.dir),
             "credentials": str(root / "credentials"),
-            "address": f"127.0.0.{index + 1}",
+            "address": f"{SUBNET}.{index + 1}",
         }
         self.process: Process
         self.up = False
@@ -131,6 +141,7 @@ class Machine:
     def back_up_disk(self) -> None:
         """Keeps the disk as a crash now would leave it."""
         self.send(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         subprocess.run(["cp", "-a", "--sparse=always", self.dir, f"{self.dir}.old"], check=True)
         self.send(signal.SIGCONT)
 
@@ -193,6 +204,10 @@ class ClusterTest(unittest.TestCase):
         for _ in range(count - 1):
             self.add_machine(etcd)
         self.machines[0].put("job 0")
+        health = self.machines[0].health()
+        for machine in self.machines:
+            if health["backend"] == "etcd" and machine.name in health["holders"]:
+                await_in_log(machine, "job 0")
         return list(self.machines)
 
     def replace_a_holder(self) -> tuple[list[Machine], Machine]:
@@ -214,6 +229,13 @@ class ClusterTest(unittest.TestCase):
             return (health["backend"], sorted(health["holders"]), health["problem"]) == expected
 
         wait_until(lambda: all(map(settled, holders)), f"the catalog is {expected}")
+
+    def await_in_databases(self, text: str) -> None:
+        """The text is in the file before its transaction is committed there, for as long as a sync takes."""
+        for machine in self.machines:
+            await_in_log(machine, text)
+            (folder,) = machine.dir.glob("etcd-*")
+            wait_until(lambda: 0 < logged_index(folder, text.encode()) <= applied_index(folder), "it is stored")
 
     def assert_stalled(self, machine: Machine, reason: str) -> None:
         wait_until(lambda: reason in machine.health()["problem"], f"{machine.name} says '{reason}'")

@@ -25,9 +25,9 @@ def numbers_in(record: bytes) -> list[int]:
 
 
 def logged_index(data_dir: Path, text: bytes = b"") -> int:
-    """Of the last entry that has the text, or 0."""
+    """Of the last entry in the log's last file that has the text, or 0."""
     index = 0
-    with next(data_dir.glob("member/wal/*.wal")).open("rb") as frames:
+    with max(data_dir.glob("member/wal/*.wal")).open("rb") as frames:
         while length := int.from_bytes(frames.read(8)[:7], "little"):
             record = frames.read((length + 7) // 8 * 8)
             if record.startswith(b"\x08\x02") and text in record:

@@ -2,7 +2,6 @@
 
 import re
 import struct
-import time
 from pathlib import Path
 from collections.abc import Callable
 
@@ -32,8 +31,7 @@ class WhileRunning(ClusterTest):
             second.put("job a", "old")
         second.put("job b")
         databases = [next(each.dir.glob("etcd-*/member/snap/db")) for each in self.machines]
-        wait_until(lambda: all(b"job b" in each.read_bytes() for each in databases), "they have stored them")
-        time.sleep(0.5)  # for the rest of that commit to the database
+        self.await_in_databases("job b")
 
         def shift_revisions(database: Path, change: int) -> None:
             with database.open("r+b") as file:
@@ -76,8 +74,7 @@ class WellFormedDamage(ClusterTest):
         self.write({"job c": "last"})
         before = self.records()
         databases = list(self.root.glob("m*/etcd-*/member/snap/db"))
-        wait_until(lambda: all(b"job c" in each.read_bytes() for each in databases), "all have stored it")
-        time.sleep(0.5)  # for the rest of that commit to the database
+        self.await_in_databases("job c")
         self.kill_all()
         for database in databases:
             sound = database.read_bytes()

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import later_etcd
-from cluster import ClusterTest, Machine, Status, is_running, wait_until
+from cluster import ClusterTest, Machine, Status, await_in_log, is_running, wait_until
 from history import History
 
 
@@ -34,12 +34,6 @@ def drop_last_entry(machine: Machine) -> None:
     size = log.stat().st_size
     os.truncate(log, find_last_entry(log)[0])
     os.truncate(log, size)
-
-
-def await_in_log(machine: Machine, key: str) -> None:
-    """A write is confirmed once any two have it, which may leave out the machine that it went through."""
-    logs = "etcd-*/member/wal/*.wal"
-    wait_until(lambda: any(key.encode() in log.read_bytes() for log in machine.dir.glob(logs)), "its log has it")
 
 
 def hide_from(database: Path, key: bytes) -> None:
@@ -360,11 +354,7 @@ class WithoutAQuorum(ClusterTest):
         machines = self.start_cluster(3, str(etcd))
         self.wait_for_holders("etcd", machines)
         machines[0].put("job 1", "x" * 4000)
-        (written,) = machines[0].dir.glob("etcd-*")
-        wait_until(lambda: later_etcd.logged_index(written, b"x" * 4000), "it is logged")
-        index = later_etcd.logged_index(written, b"x" * 4000)
-        folders = list(self.root.glob("m*/etcd-*"))
-        wait_until(lambda: min(map(later_etcd.applied_index, folders)) >= index, "every database has it")
+        self.await_in_databases("x" * 4000)
         self.kill_all()
         self.spoil_write(machines, "job 1", lambda place: (place, b"wrong"))
         for machine in machines:
@@ -431,12 +421,9 @@ class WithoutAQuorum(ClusterTest):
             victim.put(key)
             others = {f"other {each}": f"after {victim.name}" * 20 for each in range(8)}
             self.assertEqual(victim.commit({}, others, 30)["status"], Status.OK)
-            databases = [next(machine.dir.glob("etcd-*/member/snap/db")) for machine in machines]
-            mark = others["other 0"].encode()
-            wait_until(lambda: all(mark in each.read_bytes() for each in databases), "all have stored them")
-            time.sleep(0.5)  # for the rest of that commit to the database
+            self.await_in_databases(others["other 0"])
             self.kill_all()
-            hide_from(databases[machines.index(victim)], key.encode())
+            hide_from(next(victim.dir.glob("etcd-*/member/snap/db")), key.encode())
             for machine in machines:
                 machine.start("resume")
             self.assertEqual(machines[0].keys(), expected)
@@ -447,8 +434,7 @@ class WithoutAQuorum(ClusterTest):
         machines[0].put("job 1")
         machines[0].commit({}, {f"other {each}": "later" * 40 for each in range(8)}, 30)
         databases = list(self.root.glob("m*/etcd-*/member/snap/db"))
-        wait_until(lambda: all(b"other 7" in each.read_bytes() for each in databases), "all have stored them")
-        time.sleep(0.5)  # for the rest of that commit to the database
+        self.await_in_databases("other 7")
         self.kill_all()
         for database in databases:
             spoil(database, b"job 1")

@@ -41,8 +41,6 @@ class Moving(ClusterTest):
     def test_three_holders_of_which_two_have_lost_etcd_go_on_in_files(self) -> None:
         first, *others = self.start_cluster(3)
         self.wait_for_holders("etcd", self.machines)
-        logs = list(self.root.glob("m*/etcd-*/member/wal/*.wal"))
-        wait_until(lambda: all(b"job 0" in log.read_bytes() for log in logs), "every log has the write")
         for machine in others:
             machine.send(signal.SIGSTOP)
         self.kill_all()
@@ -128,6 +126,15 @@ class Moving(ClusterTest):
         lost.join(survivor)
         self.wait_for_holders("mirror", self.machines)
         self.assertEqual(lost.keys(), {"job 0", "job 1"})
+
+    def test_a_restart_does_not_wait_for_a_holder_that_has_just_been_forgotten(self) -> None:
+        lost, *others = self.start_cluster(3)
+        lost.kill()
+        others[0].process.ask({"verb": "note_forgotten", "machines": [lost.name]})
+        self.kill_all()
+        for machine in others:
+            machine.start("resume")
+        self.assertEqual(others[0].keys(), {"job 0"})
 
     def test_two_sides_that_each_gave_up_the_other_become_one(self) -> None:
         pair = self.start_cluster(2)

@@ -2,7 +2,7 @@
 
 import unittest
 
-from cluster import ClusterTest, Machine, wait_until
+from cluster import SUBNET, ClusterTest, Machine, wait_until
 from isolation import isolate, shell
 
 
@@ -34,7 +34,7 @@ class SlowLink(ClusterTest):
         self.addCleanup(shell, "tc qdisc delete dev lo root")
         for host in (2, 3, 4):
             shell(f"tc class add dev lo parent 1: classid 1:{host} htb rate 4mbit quantum 1514")
-            shell(f"tc filter add dev lo parent 1: protocol ip u32 match ip dst 127.0.0.{host} flowid 1:{host}")
+            shell(f"tc filter add dev lo parent 1: protocol ip u32 match ip dst {SUBNET}.{host} flowid 1:{host}")
         for machine in machines:
             machine.start("resume")
         self.assertEqual(machines[0].keys(), {"job 0"})
