@@ -91,7 +91,8 @@ class DownTest(ClusterTest):
 
 class RekeyCase(ClusterTest):
     def authorities(self) -> set[bytes]:
-        return {file.read_bytes() for file in self.dir.glob("**/credentials/authority.pem")}
+        folders = (self.dir, *self.dir.glob("late"), *self.dir.glob("machines/*"))
+        return {(folder / "credentials/authority.pem").read_bytes() for folder in folders}
 
     def addresses(self) -> str:
         return ",".join(machine["address"] for machine in self.status()["machines"])

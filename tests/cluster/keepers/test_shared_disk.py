@@ -105,6 +105,7 @@ class SharedDiskTest(ClusterTest):
         self.assertEqual(self.troth("result", done), "hello\n")
         attempts = self.job(held)["attempts"]
 
+        eventually("m2 is left behind", lambda: self.status()["catalog"]["holders"] == ["m0", "m1"])
         self.attempt("down", "--dir", self.dir)
         for index in range(2):
             self.keeper(index, self.shared, "--one-disk")

@@ -122,6 +122,7 @@ class StoppedAfterSnapshotTest(SiteCase):
     def test_a_deleted_job_that_is_done_again_can_be_read(self) -> None:
         self.up(1, *self.site.options)
         job = self.submit_held()
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
         self.site.back_up("snapshot")
         self.release()
         self.wait(job)
@@ -160,7 +161,8 @@ class LaggardTest(SiteCase):
         self.site.back_up("snapshot")
 
         def mark_of(name: str) -> bytes:
-            return next(self.folder(name).glob("catalog/site-" + "?" * 16)).read_bytes().split(b"version")[-1]
+            (file,) = eventually("it has a mark", lambda: list(self.folder(name).glob("catalog/site-" + "?" * 16)))
+            return file.read_bytes().split(b"version")[-1]
 
         for _ in range(3):
             self.finish("kept")
@@ -277,6 +279,7 @@ class WriteBackTest(SiteCase):
         self.troth("cancel", blocker)
         holders = {copy["machine"] for copy in self.wait(job)["result_copies"]}
         eventually("its inputs are released", lambda: len(list(self.dir.glob(f"machines/*/kept/*/{job}.*"))) == 2)
+        eventually("so are the other's", lambda: not list(self.dir.glob(f"machines/*/kept/*/{blocker}.*")))
         self.troth("down")
         for cache in self.dir.glob("machines/*/cache"):
             shutil.rmtree(cache)

@@ -281,6 +281,11 @@ class SplitTest(SetAsideCase):
     def cluster_of(self, machine: str) -> str:
         return str(json.loads((self.folder(machine) / "keeper.json").read_text())["cluster"])
 
+    def await_in_catalog_of(self, machine: str, job: str) -> None:
+        """A job is accepted once any two holders have it."""
+        life, logs = self.job(job)["life"].encode(), f"machines/{machine}/catalog/etcd-*/member/wal/*.wal"
+        eventually("its log has the job", lambda: any(life in log.read_bytes() for log in self.dir.glob(logs)))
+
     def leave_m2_behind(self) -> None:
         self.kill_machines("m2")
         eventually("m2 is left behind", lambda: self.status()["catalog"]["holders"] == ["m0", "m1"])
@@ -312,6 +317,7 @@ class SplitTest(SetAsideCase):
     def test_neither_side_deletes_on_the_others_word(self) -> None:
         self.up(3)
         self.submit_held("--say", "majority", options=("--id", "a"))
+        self.await_in_catalog_of("m2", "a")
         self.leave_m2_behind()
         self.troth("forget", "--force", "m0", "m1")
         self.attempt("cancel", "--dir", self.dir, "a")
@@ -343,6 +349,7 @@ class SplitTest(SetAsideCase):
         job = self.submit_held()
         spared = self.job(job)["input_copies"][0]["machine"]
         lost = {"m0", "m1", "m2"} - {spared}
+        self.await_in_catalog_of(spared, job)
         with self.start("wait", "--dir", self.dir, job) as waiting:
             assert waiting.stderr
             waiting.stderr.readline()
