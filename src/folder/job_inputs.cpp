@@ -13,18 +13,30 @@ fs::path noted_origin(const Submission& submission, const char* key) {
   return launch::decode_name(submission.origins.value(key, Json("")));
 }
 
+Blob identify_pin(const fs::path& file) {
+  Checksum checksum;
+  checksum.add(pin_of(file));
+  return checksum.blob();
+}
+
+bool has_moved_to(const fs::path& file, const std::multimap<std::string, fs::path>& inputs,
+                  Blob (&blob_of)(const fs::path&)) {
+  const auto [first, end] = inputs.equal_range(blob_of(file).hash);
+  return std::any_of(first, end, [&](const auto& input) {
+    std::error_code absent;
+    return !fs::is_regular_file(input.second, absent) || blob_of(input.second).hash != input.first;
+  });
+}
+
 }  // namespace
 
 JobInputs::JobInputs(const Json& list) {
   for (const Json& input : list) {
-    struct stat status {};
-    if (::stat(launch::decode_name(input.at("path")).c_str(), &status) == 0) {
+    const fs::path path = launch::decode_name(input.at("path"));
+    if (struct stat status{}; ::stat(path.c_str(), &status) == 0)
       present_.emplace(status.st_dev, status.st_ino);
-    } else if (const Blob blob = input.at("blob"); input.value("shared", false)) {
-      moved_pins_.insert(blob.hash);
-    } else if (blob.bytes != 0) {
-      moved_[blob.bytes].insert(blob.hash);
-    }
+    const Blob blob = input.at("blob");
+    (input.value("shared", false) ? shared_ : by_size_[blob.bytes]).emplace(blob.hash, path);
   }
 }
 
@@ -38,13 +50,10 @@ bool JobInputs::contains(const fs::path& file) const {
   struct stat status {};
   if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
   if (are_unknown_ || present_.contains({status.st_dev, status.st_ino})) return true;
-  if (!moved_pins_.empty() && status.st_size != 0) {
-    Checksum pin;
-    pin.add(pin_of(file));
-    if (moved_pins_.contains(pin.blob().hash)) return true;
-  }
-  const auto alike = moved_.find(static_cast<std::uint64_t>(status.st_size));
-  return alike != moved_.end() && alike->second.contains(identify(file).hash);
+  if (status.st_size == 0) return false;
+  const auto alike = by_size_.find(static_cast<std::uint64_t>(status.st_size));
+  return (alike != by_size_.end() && has_moved_to(file, alike->second, identify)) ||
+         (!shared_.empty() && has_moved_to(file, shared_, identify_pin));
 }
 
 std::string pin_of(const fs::path& file) { return to_text(survey(file).checksums); }

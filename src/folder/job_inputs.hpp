@@ -21,8 +21,9 @@ class JobInputs {
 
  private:
   std::set<std::pair<dev_t, ino_t>> present_;
-  std::map<std::uint64_t, std::set<std::string>> moved_;  // hashes by size
-  std::set<std::string> moved_pins_;                      // hashes
+  // These two have paths by their hashes. A shared input's size is not known.
+  std::map<std::uint64_t, std::multimap<std::string, fs::path>> by_size_;
+  std::multimap<std::string, fs::path> shared_;
   bool are_unknown_ = false;
 };
 

@@ -145,6 +145,20 @@ class SharedFolderTest(PlacedCase):
         (moved / "first.result").rename(moved / "first")
         self.assert_files_right(moved, 2)
 
+    def test_nor_is_an_input_whose_path_has_another_file_now(self) -> None:
+        self.up()
+        project = self.scratch / "project"
+        project.mkdir()
+        for name in ("first", "start"):
+            (project / name).write_text(f"old {name}")
+        self.write("--shared-input", "project/first", "--input", "project/start", pieces=2)
+        moved = shutil.copytree(project, self.scratch / "moved")
+        self.troth("result", "a", "--out", shutil.copytree(project, self.scratch / "copy"))
+        for name in ("first", "start"):
+            (project / name).write_text(f"new {name}")
+        self.assert_refused("was not replaced", "result", "--dir", self.dir, "a", "--out", moved)
+        self.assertEqual([(moved / name).read_text() for name in ("first", "start")], ["old first", "old start"])
+
     @unittest.skipUnless(shutil.which("strace"), "needs strace")
     def test_each_file_is_synced_before_it_gets_its_name_and_each_folder_after(self) -> None:
         def traced(log: str, *command: object) -> "subprocess.Popen[bytes]":
