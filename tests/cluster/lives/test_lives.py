@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import resource
 import shutil
 import signal
@@ -264,7 +265,10 @@ class LeftoverTest(NightlyCase):
 
     def test_logs_after_a_restart_with_no_coordinator_come_from_all_that_run_and_name_the_rest(self) -> None:
         self.up(3)
-        self.nightly()
+        self.submit_held(options=("--id", "nightly"))  # its end would stop a node that has yet to print
+        eventually("all have printed", lambda: len(set(re.findall(r"\[m\d", self.troth("logs", "nightly")))) == 3)
+        self.release()
+        self.wait("nightly")
         absent = self.machine("m0")["address"]
         self.troth("down")
         for name in ("m1", "m2"):
