@@ -200,6 +200,7 @@ struct JobRecord {
   std::string identity;  // of the nodes that made the checkpoint
   std::map<std::string, std::uint32_t> crashes;
   std::uint32_t exits_since_checkpoint = 0;
+  Names exit_sites;                 // the machines of the first of those, once for each
   std::uint64_t earlier_tasks = 0;  // run by attempts that have ended
   double earlier_cpu_seconds = 0;
   std::uint64_t earlier_network_bytes = 0;
@@ -223,7 +224,8 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs)
+           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
+           exit_sites)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
