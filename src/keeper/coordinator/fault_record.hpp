@@ -24,6 +24,8 @@ class FaultRecord {
   // A node died or hung. `count` is for all machines, since the last checkpoint. Returns whether the job is
   // to blame.
   [[nodiscard]] bool note_death(std::uint32_t count, const std::string& machine, const Names& candidates);
+  // Either of those, with no verdict.
+  void note_failure(const std::string& machine);
 
   // The job has started without the machines on which it could not, or has advanced without any suspect. Each
   // returns those machines, and suspects them no longer.
@@ -41,8 +43,6 @@ class FaultRecord {
   [[nodiscard]] bool has_suspects() const { return !cannot_start_.empty() || !failing_.empty(); }
 
  private:
-  void note_failure(const std::string& machine);
-
   bool has_started_ = false;  // on any machine, ever
   unsigned failed_starts_ = 0;
   std::set<std::string> cannot_start_;

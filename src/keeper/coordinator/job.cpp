@@ -397,6 +397,7 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.error = error;
   record_.figures["seconds"] = seconds();
   record_.crashes.clear();
+  record_.exit_sites = Names();
   record_.held = false;
   current_.reset();
   mover_.reset();

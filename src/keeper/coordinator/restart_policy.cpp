@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t max_crashed_tasks = 100;
+constexpr std::size_t max_exit_sites = 32;
 constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
 constexpr Duration bench_for_broken_links = 10s;
@@ -22,8 +23,14 @@ Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures,
 
 }  // namespace
 
+RestartPolicy::RestartPolicy(JobRecord& record, Placement& placement)
+    : record_(record), placement_(placement) {
+  for (const std::string& machine : record.exit_sites) placement.faults().note_failure(machine);
+}
+
 void RestartPolicy::note_checkpoint() {
   record_.exits_since_checkpoint = 0;
+  record_.exit_sites.clear();
   bad_files_.clear();
   false_starts_ = 0;
 }
@@ -114,6 +121,7 @@ RestartPolicy::Decision RestartPolicy::on_crash(const Facts& facts, Decision res
 RestartPolicy::Decision RestartPolicy::on_death(const Facts& facts, Decision restart) {
   const auto& [machine, verdict] = facts.findings.front();
   const std::uint32_t count = ++record_.exits_since_checkpoint;
+  if (record_.exit_sites.size() < max_exit_sites) record_.exit_sites.push_back(machine);
   if (!placement_.faults().note_death(count, machine, placement_.candidates(facts.fleet))) {
     if (count > prompt_retries) restart.delay = retry_step * std::min(count, 20U);
     return restart;

@@ -59,7 +59,7 @@ class RestartPolicy {
 
   // It counts crashes and deaths in `record`, where the next coordinator finds them, and tells `placement`
   // which machines to avoid.
-  RestartPolicy(JobRecord& record, Placement& placement) : record_(record), placement_(placement) {}
+  RestartPolicy(JobRecord& record, Placement& placement);
 
   [[nodiscard]] Decision decide(const Facts& facts);
   void note_attempt() { complained_at_.reset(); }

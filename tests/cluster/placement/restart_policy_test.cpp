@@ -176,6 +176,21 @@ TEST_F(OneDecision, ANodeThatDiesBesideALostMachineIsNotHeldAgainstTheJob) {
   EXPECT_EQ(record.exits_since_checkpoint, 0U);
 }
 
+TEST_F(OneDecision, DeathsOnAMachineAddUpThroughChangesOfCoordinatorUntilACheckpoint) {
+  const auto is_suspect_after_death = [&] {
+    Placement fresh{0, true, facts.now};
+    facts.findings = {{"m1", {Trouble::exited}}};
+    EXPECT_EQ(RestartPolicy(record, fresh).decide(facts).step, Step::restart);
+    record = Json(record);
+    return fresh.faults().is_suspect("m1");
+  };
+  EXPECT_FALSE(is_suspect_after_death());
+  EXPECT_FALSE(is_suspect_after_death());
+  EXPECT_TRUE(is_suspect_after_death());
+  policy.note_checkpoint();
+  EXPECT_FALSE(is_suspect_after_death());
+}
+
 TEST_F(OneDecision, NobodyIsBlamedForALinkWhileAMachineMayBeDead) {
   EXPECT_EQ(decide(Trouble::unreachable).step, Step::wait);
   facts.now += 1min;
