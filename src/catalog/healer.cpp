@@ -10,6 +10,7 @@ namespace {
 constexpr Timeout probe_limit = 1s;
 constexpr Timeout change_limit = 2s;
 constexpr Duration suspicion_limit = 1s;
+constexpr Duration reprieve = 2s;  // besides that, to work under a new leader and say so
 // Less than Peers::holder_silence, since TCP keeps a link silent for a while after it has mended.
 constexpr Duration doubtful_silence = 1s;
 constexpr Duration recruiting_pause = 2s;                    // for one machine, in case its etcd cannot run
@@ -140,6 +141,7 @@ bool Healer::lost(const Holder& holder) {
   }
   if (view && view->seat == holder.seat && (view->working || view->starting)) {
     suspected_.erase(holder.seat);
+    reprieved_.erase(holder.seat);
     return false;
   }
   return now() - suspected_.try_emplace(holder.seat, now()).first->second >
@@ -183,6 +185,7 @@ bool Healer::remove_lost(const Layout& layout, const Members& members) {
     if (!members.contains(holder.peer) || !lost(holder)) continue;
     const Member& member = members.at(holder.peer);
     if (!member.learner && !can_spare_a_voter) continue;
+    if (!member.learner && change_leader_for(holder, layout, members)) return true;
     // The holder may be heard again before the layout shows the change.
     if (!member.learner) replica_.note_doubt(change_limit + probe_limit);
     if (change("remove", {{"ID", member.id}})) {
@@ -191,6 +194,34 @@ bool Healer::remove_lost(const Layout& layout, const Members& members) {
     }
   }
   return false;
+}
+
+// A member whose messages do not reach etcd's leader cannot work, though the fault may be the leader's. Were
+// it removed, every quorum might need that leader. So one whose keeper is heard first gets another.
+bool Healer::change_leader_for(const Holder& holder, const Layout& layout, const Members& members) {
+  const std::optional<View> view = peers_.view_of(holder.machine, Peers::holder_silence);
+  if (!view || view->seat != holder.seat || reprieved_.contains(holder.seat)) return false;
+  const std::string leader =
+      call_etcd(network_, own_.client, "/v3/maintenance/status", json::object(), now() + probe_limit)
+          .value_or(json::object())
+          .value("leader", "");
+  const Holder* from = nullptr;
+  const Member* to = nullptr;
+  for (const Holder& each : layout.holders) {
+    const auto member = members.find(each.peer);
+    if (member == members.end() || member->second.learner) continue;
+    if (member->second.id == leader) {
+      from = &each;
+    } else if (peers_.is_working(each)) {
+      to = &member->second;
+    }
+  }
+  if (from != nullptr && to != nullptr) pass_lead(*from, *to);
+  // The change serves every suspect, and another might undo it.
+  for (auto& [seat, since] : suspected_) {
+    if (reprieved_.insert(seat).second) since = now() + reprieve;
+  }
+  return true;
 }
 
 bool Healer::promote(Layout& layout, const Members& members) {
@@ -226,7 +257,7 @@ bool Healer::remove_leaving(const Layout& layout, const Members& members) {
   std::vector<View> able = peers_.outsiders(layout);
   std::erase_if(able, [](const View& view) { return !view.has_etcd; });
   if (members.size() <= max_etcd_members && !newcomers_among(able, layout).empty()) return false;
-  take_lead_from(*leaver, members);
+  pass_lead(*leaver, members.at(own_.peer));
   if (!change("remove", {{"ID", members.at(leaver->peer).id}})) return false;
   options_.log(fmt::format("{} is leaving, and no longer holds the catalog", leaver->machine));
   return true;
@@ -273,7 +304,7 @@ bool Healer::make_room(const Layout& layout, const Members& members) {
       members.size() % 2 == 0 || !all_well(layout) ||
       peers_.ask(newcomer->offer, "examine", nullptr, now() + change_limit).value != json(true))
     return false;
-  take_lead_from(*leaver, members);
+  pass_lead(*leaver, members.at(own_.peer));
   // One that has only just failed still counts as well.
   for (const Answer& answer : peers_.ask(layout.holders, "greet", nullptr, now() + probe_limit)) {
     if (!answer.value) return false;
@@ -285,10 +316,10 @@ bool Healer::make_room(const Layout& layout, const Members& members) {
   return true;
 }
 
-void Healer::take_lead_from(const Holder& leaver, const Members& members) {
+void Healer::pass_lead(const Holder& from, const Member& to) {
   // Only etcd's leader obeys this. If it were removed as the leader, the others would wait for an election.
-  (void)call_etcd(network_, leaver.client, "/v3/maintenance/transfer-leadership",
-                  {{"targetID", members.at(own_.peer).id}}, now() + change_limit);
+  (void)call_etcd(network_, from.client, "/v3/maintenance/transfer-leadership", {{"targetID", to.id}},
+                  now() + change_limit);
 }
 
 bool Healer::change(const std::string& action, const json& request) {

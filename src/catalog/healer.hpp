@@ -44,12 +44,13 @@ class Healer {
   // Each returns whether it changed something.
   bool reconcile(Layout& layout, const Members& members);
   bool remove_lost(const Layout& layout, const Members& members);
+  bool change_leader_for(const Holder& holder, const Layout& layout, const Members& members);
   bool promote(Layout& layout, const Members& members);
   bool remove_leaving(const Layout& layout, const Members& members);
   bool recruit(Layout& layout);
   bool publish(Layout& layout);
   bool make_room(const Layout& layout, const Members& members);
-  void take_lead_from(const Holder& leaver, const Members& members);
+  void pass_lead(const Holder& from, const Member& to);
   bool change(const std::string& action, const json& request);
 
   const Holder own_;
@@ -60,6 +61,7 @@ class Healer {
   EtcdStore store_;
   std::string first_unloaded_;
   std::map<std::string, Instant> suspected_;  // by seat, since when
+  std::set<std::string> reprieved_;           // seats for which the leader has changed since they worked
   std::map<std::string, Instant> recruited_;  // by machine, when last
 };
 
