@@ -4,12 +4,13 @@ import contextlib
 import json
 import os
 import pathlib
+import select
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
 import time
-import traceback
 import unittest
 from typing import Any, Callable, TypeVar
 
@@ -22,21 +23,18 @@ Value = TypeVar("Value")
 
 
 def eventually(what: str, check: Callable[[], Value]) -> Value:
-    def look() -> Any:
-        try:
-            return check()
-        except FileNotFoundError as error:
-            # Path.glob() raises this if a folder goes while it looks. That look has shown nothing.
-            if any(frame.name in ("glob", "rglob") for frame in traceback.extract_tb(error.__traceback__)):
-                return None
-            raise
-
+    """A look shows nothing if a file has just gone, or if `status` lacks something, as it does in an election."""
     deadline = time.monotonic() + PATIENCE_SECONDS
-    while not (value := look()):
+    while True:
+        missing: Exception | None = None
+        try:
+            if value := check():
+                return value
+        except (FileNotFoundError, LookupError, StopIteration) as error:
+            missing = error
         if time.monotonic() > deadline:
-            raise AssertionError(f"gave up waiting until {what}")
+            raise AssertionError(f"gave up waiting until {what}") from missing
         time.sleep(0.05)
-    return value
 
 
 def cpu_seconds(pid: int) -> float:
@@ -157,15 +155,32 @@ class ClusterTest(unittest.TestCase):
     def await_checkpoint(self, job: str, attempt: int = 1) -> None:
         """Waits for a checkpoint to be committed from now on, by that attempt or a later one."""
         eventually(f"attempt {attempt} runs", lambda: self.job(job).get("attempts", 0) >= attempt)
-        before = eventually("there is a coordinator", lambda: [self.job(job).get("checkpoints")])[0] or 0
+        before = eventually("there is a coordinator", lambda: [self.job(job)["checkpoints"]])[0]
         eventually("a checkpoint commits", lambda: self.job(job).get("checkpoints", 0) > before)
 
     def kill_machines(self, *names: str) -> None:
-        pids = [each["keeper_pid"] for each in self.status()["machines"] if each["name"] in names]
-        self.assertEqual(len(pids), len(names))
+        def find_pids() -> list[int]:
+            """A new coordinator gives 0 for a keeper that has not yet reported."""
+            known = {each["name"]: each["keeper_pid"] for each in self.status()["machines"] if each["keeper_pid"]}
+            return [known[name] for name in names]
+
+        pids = eventually("their keepers are known", lambda: [find_pids()])[0]
+        # A pidfd is readable only when every thread has gone, and with them the locks and sockets.
+        ends = select.poll()
+        for end in map(os.pidfd_open, pids):
+            self.addCleanup(os.close, end)
+            ends.register(end, select.POLLIN)
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
-        eventually("the keepers are gone", lambda: not set(pids) & set(self.processes()))
+        eventually("the keepers are gone", lambda: len(ends.poll(0)) == len(pids))
+
+    def reserve_port(self) -> int:
+        """On loopback, until the test ends. Only a server that names it, with SO_REUSEADDR, can have it."""
+        holder = socket.socket()
+        self.addCleanup(holder.close)
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        return int(holder.getsockname()[1])
 
     def first_rounds(self, job: str) -> dict[int, int]:
         """The round from which each attempt began."""

@@ -3,14 +3,8 @@
 import os
 import pathlib
 import shutil
-import socket
 
 from harness import ClusterTest, eventually
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])
 
 
 class CustodyTest(ClusterTest):
@@ -108,7 +102,7 @@ class CustodyTest(ClusterTest):
 class JoinTest(ClusterTest):
     def test_the_same_command_on_every_machine_makes_a_cluster(self) -> None:
         self.succeed("credentials", "secret")
-        port = free_port()
+        port = self.reserve_port()
         for index in (3, 2, 1):
             self.succeed(
                 "keeper",
@@ -138,7 +132,7 @@ class JoinTest(ClusterTest):
 
     def test_a_machine_that_joined_only_itself_restarts_alone(self) -> None:
         self.succeed("credentials", "secret")
-        address = f"127.0.0.1:{free_port()}"
+        address = f"127.0.0.1:{self.reserve_port()}"
         self.troth(
             "keeper",
             "--credentials",

@@ -3,6 +3,7 @@
 Run as a program, it first enters namespaces in which it may make those, or exits with 77 if it cannot.
 """
 
+import contextlib
 import ctypes
 import json
 import os
@@ -36,6 +37,7 @@ class IsolatedCase(ClusterTest):
             self.folder(name).mkdir(parents=True)
             shell(f"mount -t tmpfs -o size={disk} disk {self.folder(name)}")
             self.addCleanup(shell, f"umount --lazy {self.folder(name)}")
+            self.addCleanup(self.keep_log, name)
             shell(f"ip netns add {name}")
             self.addCleanup(shell, f"ip netns delete {name}")
             shell(f"ip link add to-{name} up master switch type veth peer name wire netns {name}")
@@ -77,6 +79,11 @@ class IsolatedCase(ClusterTest):
             )
         shutil.copytree(self.scratch / "secret", self.dir / "credentials")
         self.troth("ready", "--machines", count)
+
+    def keep_log(self, name: str) -> None:
+        """Its disk is about to go, and a test that fails keeps only the scratch folder."""
+        with contextlib.suppress(OSError):
+            shutil.copy(self.folder(name) / "keeper.log", self.scratch / f"{name}-keeper.log")
 
     def host(self, name: str) -> str:
         return f"10.0.0.{self.names.index(name) + 1}"

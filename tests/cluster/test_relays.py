@@ -107,7 +107,7 @@ class RelayTest(ClusterTest):
     def test_a_machine_under_a_relay_follows_the_catalog_when_every_holder_changes(self) -> None:
         first_holders = self.status()["catalog"]["holders"]
         for name in first_holders:
-            os.kill(self.machines()[name]["keeper_pid"], signal.SIGKILL)
+            self.kill_machines(name)
             eventually(
                 f"{name} is replaced",
                 lambda: name not in (holders := self.status()["catalog"]["holders"]) and len(holders) == 5,

@@ -265,7 +265,7 @@ class LifeTest(ErrandTest):
         job = self.submit_held("--saves-only-in-attempt", 1)
         self.await_checkpoint(job)
         retiring = self.start("retire", "--dir", self.dir, "m2")  # which stops the attempt at its next commit
-        eventually("it goes on", lambda: self.job(job)["history"][-1]["running_at"] and self.job(job)["attempts"] > 1)
+        eventually("it goes on", lambda: any(each["running_at"] for each in self.job(job)["history"][1:]))
         folder = self.folder("m0") / "checkpoints" / job
         noted = json.loads((folder / "committed").read_text())["checkpoint"]
         self.assertTrue((folder / "parts" / f"{noted['attempt']}-{noted['epoch']}-0").exists(), noted)
