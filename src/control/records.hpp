@@ -200,6 +200,7 @@ struct JobRecord {
   std::string identity;  // of the nodes that made the checkpoint
   std::map<std::string, std::uint32_t> crashes;
   std::uint32_t exits_since_checkpoint = 0;
+  Names exit_sites;                 // the machines of the first of those, once for each
   std::uint64_t earlier_tasks = 0;  // run by attempts that have ended
   double earlier_cpu_seconds = 0;
   std::uint64_t earlier_network_bytes = 0;
@@ -223,7 +224,8 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs)
+           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
+           exit_sites)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
@@ -304,6 +306,7 @@ struct Order {
   std::string stopped_because;  // between attempts, for each keeper's EventLog
   bool gave_way = false;        // that was no failure
   bool is_trunk = false;        // it may have groups
+  bool has_emitted = false;     // in an earlier attempt
   std::uint32_t job_width = 1;  // as in a Launch
   // These three are for a group, whose order each machine makes for itself.
   Names bundles;                  // as in a Launch
@@ -311,7 +314,7 @@ struct Order {
   std::string relay;              // an address from which its first machine gets the program, or ""
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way, whereabouts, job_width)
+           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_emitted)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

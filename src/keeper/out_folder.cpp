@@ -1,17 +1,18 @@
 #include "keeper/out_folder.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include "folder/emitted_file.hpp"
 #include "folder/letter.hpp"
-#include "folder/result_file.hpp"
 #include "launch/mail.hpp"
-#include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
 namespace {
 
 constexpr std::size_t segments_filled_at_once = 64;
+constexpr std::uint64_t read_back_bytes = 8 << 20;  // at each opening of a file
+constexpr std::size_t most_clashes_named = 10;      // the catalog keeps the message
 
 void read_sound_copy(BlobStore& blobs, const Blob& blob, const Sink& sink) {
   const std::optional<fs::path> file = blobs.find(blob);
@@ -55,17 +56,27 @@ void fill_from_holders(Machine& machine, const Json& request, const std::vector<
   }
 }
 
-void write_emitted(const Caller& caller, const Letter& file, const fs::path& drafts, Unpacked& result) {
-  std::optional<Draft> draft;
-  if (!read_letter(caller, file, [&] { return std::bind_front(&Draft::append, &draft.emplace(drafts)); }))
-    throw std::runtime_error("no machine gave " + launch::describe_letter(true, file.name));
-  const fs::path wanted = drafts.parent_path() / plain_name(file.name);
-  if (std::ranges::count(result.files, wanted) > 0) {
-    result.spared.push_back(launch::shared_name_error(file.name));
-  } else if (const fs::path target = put_in_place(*draft, wanted, result.inputs.contains(wanted));
-             target != wanted) {
-    result.spared.push_back(launch::spared_message(wanted, target));
+void read_back(const fs::path& file, std::span<const launch::Extent> extents) {
+  evict(file);
+  for (std::size_t count = 0; !extents.empty(); extents = extents.subspan(std::exchange(count, 0))) {
+    for (std::uint64_t bytes = 0; count < extents.size() && bytes < read_back_bytes;)
+      bytes += extents[count++].bytes;
+    if (!read_extents(file, extents.first(count)))
+      throw Refusal("a file reads otherwise than it was written");
   }
+}
+
+void read_emitted(const Caller& caller, const Letter& file, const std::function<Sink()>& begin) {
+  if (!read_letter(caller, file, begin))
+    throw std::runtime_error("no machine gave " + launch::describe_letter(true, file.name));
+}
+
+std::string list_clashes(Names spared) {
+  if (const std::size_t count = spared.size(); count > most_clashes_named) {
+    spared.resize(most_clashes_named);
+    spared.push_back(fmt::format("{} more files have spare names", count - most_clashes_named));
+  }
+  return fmt::to_string(fmt::join(spared, "\ntroth: "));
 }
 
 }  // namespace
@@ -81,10 +92,10 @@ Json write_out(Machine& machine, const Json& request) {
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
-    for (const fs::path& file : result.files) OpenFile(file, O_RDONLY).sync();
-    for (const Json& file : request.at("emitted")) write_emitted(machine.caller, file, drafts, result);
-    sync_name(drafts);
-    return {{"written", true}, {"error", result.spared.empty() ? "" : result.spared.front()}};
+    for (const Letter& file : request.at("emitted").get<std::vector<Letter>>())
+      write_emitted(folder, file.name, std::bind_front(read_emitted, machine.caller, file), result, drafts);
+    miss_unlisted_files(result, request["emitted"].size());
+    return {{"written", true}, {"error", list_clashes(result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());
@@ -98,16 +109,13 @@ void fill_out(Machine& machine, Connection& asker, const Json& request) {
   const std::vector<fs::path> files(names.begin(), names.end());
   const Filling filling{request.at("segment"), files, rows_of<Landing>(asker.receive_attachment(request))};
   asker.send(asker.keep_alive([&] {
+    std::map<std::uint64_t, std::vector<launch::Extent>> by_file;
+    for (const auto& [extent, file, position] : filling.landings)
+      by_file[file].emplace_back(extent).offset = position;
     const bool checks = request.at("checks");
     if (!checks) read_sound_copy(machine.blobs, filling.segment, filling.sink());
-    std::set<std::uint64_t> seen;
-    for (auto [extent, file, position] : filling.landings) {
-      if (seen.insert(file).second)
-        checks ? evict(files.at(file)) : OpenFile(files.at(file), O_WRONLY).sync();
-      extent.offset = position;
-      if (checks && !read_extents(files[file], {&extent, 1}))
-        throw Refusal("a file reads otherwise than it was written");
-    }
+    for (const auto& [file, extents] : by_file)
+      checks ? read_back(files.at(file), extents) : OpenFile(files.at(file), O_WRONLY).sync();
     return Json::object();
   }));
 }
