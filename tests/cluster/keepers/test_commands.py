@@ -10,9 +10,11 @@ import socketserver
 import ssl
 import subprocess
 import threading
+import unittest
 from typing import Iterator
 
 from harness import ClusterTest, eventually
+from isolation import isolate
 
 
 class ForgetTest(ClusterTest):
@@ -66,6 +68,8 @@ class ForgetTest(ClusterTest):
 
 
 class StalledUpTest(ClusterTest):
+    """It needs a network of its own: a keeper stops if another cluster takes its only peer's port."""
+
     def test_a_cluster_that_waits_for_the_operator_stays_up(self) -> None:
         self.up(2)
         eventually("it has noted its peer", (self.folder("m0") / "peers").exists)
@@ -320,3 +324,8 @@ class RepeatedTest(RekeyCase):
         shutil.copytree(self.dir / "credentials", self.scratch / "client/credentials")
         self.succeed("retire", "--dir", self.scratch / "client", "--connect", leaving["address"], leaving["name"])
         self.assertEqual(len(self.status()["machines"]), 2)
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
