@@ -93,7 +93,7 @@ bool Election::greet() {
   // found the catalog while the rest are still coming.
   if (is_new && !addresses.empty())
     std::this_thread::sleep_for(share_of(allowance_for(machine_.config.founding_machines) / 2));
-  greeted_at_ = now();
+  const bool is_first = std::exchange(greeted_at_, now()) == Instant();
   std::size_t strangers = 0;
   const auto answers = [&](const std::string& address) {
     try {
@@ -107,7 +107,9 @@ bool Election::greet() {
     }
   };
   greeted_ = addresses.empty() || std::ranges::any_of(addresses, answers);
-  if (strangers > 0 && strangers == addresses.size() && !machine_.rekeyed) {
+  // Once a member runs, one stranger may just have taken a dead peer's port.
+  const std::size_t tolerated = is_new || is_first ? 0 : 1;
+  if (strangers > tolerated && strangers == addresses.size() && !machine_.rekeyed) {
     throw Expelled(
         addresses.front() +
         " does not accept these credentials: it belongs to another cluster, or they have been changed");
