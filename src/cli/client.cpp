@@ -328,7 +328,7 @@ Json Client::try_call(const std::string& type, const Json& request, Duration pat
     }
     if (now() > deadline && !round.again.is_null()) return round.again;
     if (now() > deadline && timeout > 1500ms && !may_be_starting)
-      throw NoAnswer("no coordinator answers: " + round.failure);
+      throw NoCoordinator("no coordinator answers: " + round.failure);
     std::this_thread::sleep_for(pause);
     pause = std::min<Duration>(pause * 3 / 2, 200ms);
   }

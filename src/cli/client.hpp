@@ -46,6 +46,11 @@ struct NotRunning : NoAnswer {
   using NoAnswer::NoAnswer;
 };
 
+// Some keeper listens, or has answered before.
+struct NoCoordinator : NoAnswer {
+  using NoAnswer::NoAnswer;
+};
+
 // A cluster answers, and the folder may or may not be its own.
 struct MayBeCopy : NoAnswer {
   using NoAnswer::NoAnswer;

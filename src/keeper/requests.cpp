@@ -443,8 +443,9 @@ Json Requests::coordinate(const Json& request) {
   Json answer = on_loop([&](const Reply& reply) {
     if (coordinator_ && request.at("type") == "inquire") return why_query_.ask_all(request, reply);
     if (coordinator_) return coordinator_->handle(request, reply);
-    if (!tree_.rooted()) return reply(without_coordinator());
-    reply({{"redirect", tree_.presence_of(tree_.last_coordinator()).address}});
+    // A coordinator's pulse can arrive before its address.
+    const std::string address = tree_.rooted() ? tree_.presence_of(tree_.last_coordinator()).address : "";
+    reply(address.empty() ? without_coordinator() : Json{{"redirect", address}});
   });
   if (request.at("type") == "status" && !answer.contains("redirect")) {
     catalog::Health health = catalog_.health();

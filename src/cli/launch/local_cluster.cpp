@@ -177,7 +177,12 @@ void await_machines(Client& client, std::uint32_t count, Duration patience,
   const Instant deadline = now() + patience;
   std::optional<Instant> all_up_at;
   for (Duration pause = 2ms;; pause = std::min<Duration>(pause * 3 / 2, 50ms)) {
-    const Json status = client.try_call("status", {{"jobs", false}, {"census", true}}, 1s);
+    Json status;
+    try {
+      status = client.try_call("status", {{"jobs", false}, {"census", true}}, 1s);
+    } catch (const NoCoordinator& silence) {
+      status = {{"problem", silence.what()}};
+    }
     const auto up = status.value("up", 0U);
     const std::string problem = status.value("problem", "");
     const bool all_up = up >= count && problem.empty();

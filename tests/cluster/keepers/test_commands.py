@@ -3,8 +3,10 @@
 import concurrent.futures
 import contextlib
 import json
+import os
 import pathlib
 import shutil
+import signal
 import socket
 import socketserver
 import ssl
@@ -78,6 +80,29 @@ class StalledUpTest(ClusterTest):
         self.assert_refused("troth forget m1", "up", "--dir", self.dir)
         self.troth("forget", "m1")
         self.wait(self.submit())
+
+    def test_a_keeper_stays_when_another_cluster_takes_its_only_peers_port(self) -> None:
+        self.up(2)
+        eventually("it has noted its peer", (self.folder("m0") / "peers").exists)
+        address = self.machine("m1")["address"]
+        self.kill_machines("m1")
+        stranger = self.scratch / "stranger"
+        self.succeed("up", "--dir", stranger, "--listen", address)
+        with self.assertRaises(subprocess.TimeoutExpired):  # it greets its peers again every 5 s
+            subprocess.run(["tail", "--pid", str(self.machine("m0")["keeper_pid"]), "-f", os.devnull], timeout=12)
+        self.succeed("down", "--dir", stranger)
+        self.troth("up")
+        self.wait(self.submit())
+
+    def test_up_outwaits_a_keeper_that_is_silent_for_a_while(self) -> None:
+        self.up(1)
+        keeper = self.machine("m0")["keeper_pid"]
+        os.kill(keeper, signal.SIGSTOP)
+        with self.start("up", "--dir", self.dir) as again:
+            self.assertRaises(subprocess.TimeoutExpired, again.wait, 6)
+            os.kill(keeper, signal.SIGCONT)
+            _, errors = again.communicate()
+        self.assertEqual(again.returncode, 0, errors)
 
 
 class DownTest(ClusterTest):
