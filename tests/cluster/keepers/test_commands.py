@@ -3,16 +3,20 @@
 import concurrent.futures
 import contextlib
 import json
+import os
 import pathlib
 import shutil
+import signal
 import socket
 import socketserver
 import ssl
 import subprocess
 import threading
+import unittest
 from typing import Iterator
 
 from harness import ClusterTest, eventually
+from isolation import isolate
 
 
 class ForgetTest(ClusterTest):
@@ -66,6 +70,8 @@ class ForgetTest(ClusterTest):
 
 
 class StalledUpTest(ClusterTest):
+    """It needs a network of its own: a keeper stops if another cluster takes its only peer's port."""
+
     def test_a_cluster_that_waits_for_the_operator_stays_up(self) -> None:
         self.up(2)
         eventually("it has noted its peer", (self.folder("m0") / "peers").exists)
@@ -74,6 +80,29 @@ class StalledUpTest(ClusterTest):
         self.assert_refused("troth forget m1", "up", "--dir", self.dir)
         self.troth("forget", "m1")
         self.wait(self.submit())
+
+    def test_a_keeper_stays_when_another_cluster_takes_its_only_peers_port(self) -> None:
+        self.up(2)
+        eventually("it has noted its peer", (self.folder("m0") / "peers").exists)
+        address = self.machine("m1")["address"]
+        self.kill_machines("m1")
+        stranger = self.scratch / "stranger"
+        self.succeed("up", "--dir", stranger, "--listen", address)
+        with self.assertRaises(subprocess.TimeoutExpired):  # it greets its peers again every 5 s
+            subprocess.run(["tail", "--pid", str(self.machine("m0")["keeper_pid"]), "-f", os.devnull], timeout=12)
+        self.succeed("down", "--dir", stranger)
+        self.troth("up")
+        self.wait(self.submit())
+
+    def test_up_outwaits_a_keeper_that_is_silent_for_a_while(self) -> None:
+        self.up(1)
+        keeper = self.machine("m0")["keeper_pid"]
+        os.kill(keeper, signal.SIGSTOP)
+        with self.start("up", "--dir", self.dir) as again:
+            self.assertRaises(subprocess.TimeoutExpired, again.wait, 6)
+            os.kill(keeper, signal.SIGCONT)
+            _, errors = again.communicate()
+        self.assertEqual(again.returncode, 0, errors)
 
 
 class DownTest(ClusterTest):
@@ -320,3 +349,8 @@ class RepeatedTest(RekeyCase):
         shutil.copytree(self.dir / "credentials", self.scratch / "client/credentials")
         self.succeed("retire", "--dir", self.scratch / "client", "--connect", leaving["address"], leaving["name"])
         self.assertEqual(len(self.status()["machines"]), 2)
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
