@@ -15,13 +15,17 @@ NumaLayout::NumaLayout(const AffinityMask& allowed, std::uint32_t workers,
     : workers_(workers) {
   constexpr std::string_view prefix = "node";
   std::error_code without_numa;
+  std::map<std::uint32_t, std::filesystem::path> folders;
   for (const auto& entry : std::filesystem::directory_iterator(described_in, without_numa)) {
     const std::string name = entry.path().filename();
-    if (!name.starts_with(prefix)) continue;
-    const AffinityMask own = allowed.only([&](std::uint32_t cpu) {
-      return exists(entry.path() / ("cpu" + std::to_string(cpu)), without_numa);
-    });
-    if (own.count() != 0) cpus_[std::stoul(name.substr(prefix.size()))] = own;
+    if (name.starts_with(prefix)) folders[std::stoul(name.substr(prefix.size()))] = entry.path();
+  }
+  // What follows is a system call for each CPU and NUMA node, at every start.
+  if (folders.size() < 2 || workers < 2) return;
+  for (const auto& node : folders) {
+    const AffinityMask own = allowed.only(
+        [&](std::uint32_t cpu) { return exists(node.second / ("cpu" + std::to_string(cpu)), without_numa); });
+    if (own.count() != 0) cpus_[node.first] = own;
   }
   const auto holds_all = [&](const auto& node) { return node.second.count() >= workers; };
   if (cpus_.size() == 1 || std::ranges::any_of(cpus_, holds_all)) cpus_.clear();
