@@ -13,6 +13,7 @@ constexpr std::size_t private_step_bytes = std::size_t{256} << 10;
 constexpr std::size_t small_heap_bytes = std::size_t{2} << 20;
 constexpr std::size_t shortest_lead_bytes = std::size_t{1} << 20;
 constexpr std::size_t longest_lead_bytes = std::size_t{64} << 20;
+constexpr std::chrono::milliseconds lull_time{100};
 
 // An atomic OR with 0 changes no byte, whoever else uses it. madvise would do the same, but it holds the lock
 // of the address space, and so stops every thread that grows its malloc arena.
@@ -30,8 +31,11 @@ bool make_huge(std::span<std::byte> page) {
 
 }  // namespace
 
-Prefaulter::Prefaulter(const Domain& domain)
-    : domain_(domain), shared_(domain.attempt.topology.shape(domain.index).nodes > 1) {
+Prefaulter::Prefaulter(const Domain& domain, bool crowded)
+    : domain_(domain),
+      shared_(domain.attempt.topology.shape(domain.index).nodes > 1),
+      waits_for_lull_(crowded && !shared_),
+      heap_seen_(used(heap)) {
   for (const Area area : {heap, cells}) prepared_.at(area) = start(area) / huge_page_bytes * huge_page_bytes;
 }
 
@@ -64,8 +68,16 @@ bool Prefaulter::is_due(Area area) const {
   return prepared_.at(area) < std::min(wanted(area), (used(area) + wanted(area)) / 2);
 }
 
+bool Prefaulter::is_lull() {
+  const Instant now = domain_.clock.now();
+  if (const std::size_t size = used(heap); std::exchange(heap_seen_, size) != size)
+    lull_at_ = now + lull_time;
+  return now >= lull_at_;
+}
+
 void Prefaulter::tend() {
   if (running_.load() || (!is_due(heap) && !is_due(cells))) return;
+  if (waits_for_lull_ && !is_lull()) return;
   running_.store(true);
   work_.start([this] {
     for (bool moved = true; moved && !stopping_.load();) {

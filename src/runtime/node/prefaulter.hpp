@@ -5,6 +5,9 @@
 //
 // Memory that nodes share gets small pages unless huge ones are asked for range by range. Each node would
 // then take a fault of its own for every 4 KiB that it touched.
+//
+// With no core to spare, memory that may never be used would be cleared in the way of the very burst that
+// grew the heap. So a crowded host prepares private memory only in a lull; see journal/hot-values.md.
 #pragma once
 
 #include <array>
@@ -16,7 +19,8 @@ namespace troth::runtime {
 
 class Prefaulter {
  public:
-  explicit Prefaulter(const Domain& domain);
+  // A `crowded` host has more workers than cores.
+  Prefaulter(const Domain& domain, bool crowded);
   ~Prefaulter() { stopping_.store(true); }
   Prefaulter(const Prefaulter&) = delete;
   Prefaulter& operator=(const Prefaulter&) = delete;
@@ -32,10 +36,14 @@ class Prefaulter {
   [[nodiscard]] std::size_t used(Area area) const;
   [[nodiscard]] std::size_t wanted(Area area) const;
   [[nodiscard]] bool is_due(Area area) const;
+  bool is_lull();
   bool advance(Area area);
 
   const Domain& domain_;
   const bool shared_;
+  const bool waits_for_lull_;
+  std::size_t heap_seen_;
+  Instant lull_at_;
   std::array<std::size_t, 2> prepared_{};  // the thread's alone while it runs
   std::atomic<bool> running_{false};
   std::atomic<bool> stopping_{false};

@@ -122,7 +122,7 @@ void Threads::work(std::uint32_t thread) {
 
 void Threads::serve() {
   const rma::Transport* const transport = agent_->messenger().transport();
-  Prefaulter prefaulter(domain_);
+  Prefaulter prefaulter(domain_, crowded_);
   Standby standby(domain_, *agent_, wakeups_.shared());
   SpinBrake brake;
   for (Duration waited{}; !wakeups_.shared().stopping.load();) {
