@@ -1,5 +1,6 @@
 // Usage: places FILE. Gives the working folder of each node's machine at first, and again once FILE exists.
 #include <filesystem>
+#include <iostream>
 #include <thread>
 #include <troth/troth.hpp>
 
@@ -26,6 +27,7 @@ bool soon_exists(const std::string& file) {
 troth::task<std::string> root(std::vector<std::string> arguments) {
   const std::uint32_t places = troth::nodes();
   const std::string before = co_await spawn<folders>(pinned_to(1), places);
+  std::cerr << "the first folders are known\n";
   for (bool released = false; !released;) released = co_await spawn<soon_exists>(arguments.at(0));
   const std::string after = co_await spawn<folders>(pinned_to(1), places);
   co_return before + after;

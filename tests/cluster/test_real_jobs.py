@@ -4,7 +4,7 @@ import os
 import re
 import signal
 
-from harness import BIN, ClusterTest
+from harness import BIN, ClusterTest, eventually
 
 
 class RealJobTest(ClusterTest):
@@ -28,6 +28,8 @@ class RealJobTest(ClusterTest):
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         self.troth("up", "--machines", 8, "--nodes", 2, "--workers", 1)
         job = self.troth("submit", "--", BIN.parent / "tests" / "places", self.release_file).strip()
+        eventually("it knows the first places", lambda: "are known" in self.attempt("logs", "--dir", self.dir, job)[1])
+        self.await_checkpoint(job)  # which may have been cut before that
         lost = ["m2", "m5"]
         for attempt, name in enumerate(lost, start=1):
             self.await_checkpoint(job, attempt)
