@@ -60,4 +60,11 @@ Figure galaxy(const Settings& settings);
 Figure islands(const Settings& settings);
 Figure walkers(const Settings& settings);
 
+Figure descent(const Settings& settings);
+Figure outbreak(const Settings& settings);
+Figure circuit(const Settings& settings);
+Figure overlay(const Settings& settings);
+Figure patches(const Settings& settings);
+Figure ledgers(const Settings& settings);
+
 }  // namespace bench

@@ -44,6 +44,13 @@ const std::vector<Benchmark> benchmarks = {
     {"galaxy", galaxy, "seconds, for walks over a tree of futures", 1, false},
     {"islands", islands, "seconds, for coroutines that follow each other's streams", 1, false},
     {"walkers", walkers, "seconds, for long-lived coroutines that do uneven work themselves", 1, false},
+    {"descent", descent, "times its bound, for rounds that each copy a large model", 1, false},
+    {"outbreak", outbreak, "times its bound, for a coroutine that hands out copies of a large state", 1,
+     false},
+    {"circuit", circuit, "times its bound, for ticks of a graph of 2 to 10 us gates", 1, false},
+    {"overlay", overlay, "times its bound, for pipelined sums of trees of 5 us nodes", 1, false},
+    {"patches", patches, "times its bound, for rounds that update many large buffers", 1, false},
+    {"ledgers", ledgers, "times its bound, for queries that scan a few of many large tables", 1, false},
 };
 
 struct Request {
@@ -86,7 +93,7 @@ Request parse(std::vector<std::string> arguments) {
       ->check(CLI::Range(0.001, 3600.0))
       ->capture_default_str();
   app.add_option("--work", request.settings.work_seconds,
-                 "About the CPU seconds in all, for those whose figure is seconds")
+                 "About the CPU seconds in all, for sweep and those after it")
       ->check(CLI::Range(0.001, 3600.0))
       ->capture_default_str();
   app.add_option("--task-us", request.settings.task_us, "The time of each task, for sweep")

@@ -12,8 +12,10 @@ namespace {
 namespace sim = troth::sim;
 
 const std::map<std::string, Figure (*)(const Settings&)> benchmarks = {
-    {"tree-search", tree_search}, {"sweep", sweep},   {"photos", photos},   {"pagerank", pagerank},
-    {"skewed-sort", skewed_sort}, {"galaxy", galaxy}, {"islands", islands}, {"walkers", walkers}};
+    {"tree-search", tree_search}, {"sweep", sweep},       {"photos", photos},   {"pagerank", pagerank},
+    {"skewed-sort", skewed_sort}, {"galaxy", galaxy},     {"islands", islands}, {"walkers", walkers},
+    {"descent", descent},         {"outbreak", outbreak}, {"circuit", circuit}, {"overlay", overlay},
+    {"patches", patches},         {"ledgers", ledgers}};
 
 // Every simulated node is in this process.
 Settings chosen;

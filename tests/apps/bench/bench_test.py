@@ -19,7 +19,8 @@ class Benchmarks(JobTest):
             self.assertGreater(min(figures.values()), 0, figures)
 
     def test_the_irregular_programs_agree_with_their_sequential_versions(self) -> None:
-        for name in ("pagerank", "skewed-sort", "galaxy", "islands", "walkers"):
+        bounded = ("descent", "outbreak", "circuit", "overlay", "patches", "ledgers")
+        for name in ("pagerank", "skewed-sort", "galaxy", "islands", "walkers", *bounded):
             for seed, shape in enumerate((ONE_NODE, TCP)):
                 with self.subTest(name=name, shape=shape):
                     self.assertGreater(float(self.result_of(shape, [BENCH, name, "--quick", "--seed", seed])), 0)
