@@ -11,6 +11,13 @@ Settings far_apart(std::uint32_t domains) {
   return {.domains = domains, .shape = {1, 2}, .network = {.latency = 1ms, .bytes_per_nanosecond = 0.25}};
 }
 
+Settings roomy_and_hostile(std::uint64_t seed) {
+  Settings settings = hostile_settings(seed, true);
+  settings.memory_bytes = Settings().memory_bytes;
+  settings.faults.squeezes = 0;
+  return settings;
+}
+
 double seconds_of(const Settings& settings, const Program& program) {
   return static_cast<double>(run_seeds(1, settings, program)[Probe::simulated_us]) / 1e6;
 }
@@ -64,12 +71,8 @@ TEST(Balance, ARecursionSpreadsInWholeFamilies) {
 }
 
 TEST(Balance, FamiliesThatMovedSurviveFaults) {
-  const Probes probes = run_seeds(1, 30, [](std::uint64_t seed) {
-    Settings settings = hostile_settings(seed, true);
-    settings.memory_bytes = Settings().memory_bytes;
-    settings.faults.squeezes = 0;
-    return simulate(settings, merging::program<8>());
-  });
+  const Probes probes = run_seeds(
+      1, 30, [](std::uint64_t seed) { return simulate(roomy_and_hostile(seed), merging::program<8>()); });
   EXPECT_GT(probes[Probe::restored_tasks], 0U);
 }
 
@@ -103,6 +106,70 @@ TEST(Balance, ATaskGoesToItsInput) {
 
 TEST(Balance, OnlyOneReaderOfAValueGoesToIt) {
   run_seeds(1, far_apart(4), program_of<following::crowd>(1, following::readers + 3));
+}
+
+// Each round is one loop, and no one step is worth the move of its block.
+namespace repeating {
+
+constexpr std::size_t block_bytes = 256 * kibibyte;
+
+Block make() { return filled(block_bytes, 1); }
+Block advance(const Block& block) {
+  spend(1ms);
+  Block next(block.size());
+  next.mutable_data()[0] = block[0] + 1;
+  return next;
+}
+std::uint64_t scan(const Block& block) {
+  spend(1ms);
+  return block[0];
+}
+// `Where` is the machine that makes all the blocks.
+template <bool Updates, std::uint64_t Blocks, std::uint64_t Rounds, std::uint64_t Where>
+task<std::uint64_t> root(Arguments /*arguments*/) {
+  std::vector<future<Block>> blocks(Blocks);
+  for (auto& block : blocks) block = spawn<make>(pinned_to(Where));
+  std::uint64_t total = 0;
+  for (std::uint64_t round = 0; round < Rounds; ++round) {
+    std::vector<future<std::uint64_t>> words;
+    for (auto& block : blocks)
+      words.push_back(Updates ? spawn<first_word>(block = spawn<advance>(block)) : spawn<scan>(block));
+    total = co_await spawn<add_up>(words);
+  }
+  co_return total;
+}
+template <bool Updates, std::uint64_t Blocks, std::uint64_t Rounds, std::uint64_t Where = 0>
+Program program() {
+  return program_of<root<Updates, Blocks, Rounds, Where>>(
+      Blocks * (Updates ? Rounds + 1 : 1), 1 + Blocks + Rounds * ((Updates ? 2 : 1) * Blocks + 1));
+}
+
+}  // namespace repeating
+
+TEST(Balance, ALoopThatComesAgainIsDividedAndItsBlocksMoveOnce) {
+  using namespace repeating;
+  for (const Program& rounds : {program<true, 96, 80>(), program<false, 96, 80>()}) {
+    const Probes split = run_seeds(1, far_apart(4), rounds);
+    EXPECT_LT(static_cast<double>(split[Probe::simulated_us]) / 1e6, seconds_of(far_apart(1), rounds) / 2);
+    EXPECT_LT(split[Probe::network_bytes], 2 * block_bytes * 96);
+  }
+}
+
+TEST(Balance, ADividedLoopSurvivesFaults) {
+  const Probes probes = run_seeds(1, 12, [](std::uint64_t seed) {
+    return simulate(roomy_and_hostile(seed), repeating::program<true, 32, 6>());
+  });
+  EXPECT_GT(probes[Probe::restored_tasks], 0U);
+}
+
+TEST(Balance, EachRoundsReaderGoesToItsInput) {
+  const Probes probes = run_seeds(1, far_apart(4), repeating::program<false, 2, 10, 2>());
+  EXPECT_LT(probes[Probe::network_bytes], repeating::block_bytes);
+}
+
+TEST(Balance, SlowAnswersDoNotMakeAFastNetworkSeemSlow) {
+  const Settings busy{.domains = 4, .shape = {1, 2}, .network = {.latency = 10us, .mean_jitter = 300us}};
+  EXPECT_GT((run_seeds(1, busy, repeating::program<false, 256, 1>())[Probe::stolen_tasks]), 128U);
 }
 
 // Every step of a long loop waits for a recursion of a few microseconds.

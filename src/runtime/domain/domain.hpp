@@ -99,6 +99,11 @@ struct KindRecord {
     return is_slight && !spec.has_given_priority() ? 0 : spec.priority;
   }
 
+  // 0 if it is not known.
+  [[nodiscard]] std::uint64_t family_at(std::uint8_t depth) const {
+    return (spawns.load(relaxed) ? family_nanoseconds[depth] : nanoseconds).load(relaxed);
+  }
+
   std::atomic<std::uint32_t> nanoseconds{0};
   std::atomic<std::uint32_t> output_bytes{0};
   std::atomic<bool> ships_arguments{false};
@@ -106,6 +111,13 @@ struct KindRecord {
   std::atomic<std::uint16_t> owed_logs{0};    // so many more are logged, since one has held up a cut
   std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};
+  // See task/splitter.hpp. The last two are hashes of addresses.
+  struct LastLoop {
+    std::atomic<std::uint32_t> count{0};
+    std::atomic<std::uint32_t> rounds{0};
+    std::atomic<std::uint64_t> first_result{0};
+    std::atomic<std::uint64_t> largest_input{0};
+  } last_loop;
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};
 
   // For a kind that starts a parallel loop: what has run since the last start, and what was decided then.

@@ -41,6 +41,10 @@ struct PeerLoads {
     if (!has_priorities.load(std::memory_order_relaxed))
       has_priorities.store(true, std::memory_order_relaxed);
   }
+  // Takes one of `moves` or `splits`, if there is one.
+  static bool spend(std::atomic<std::int32_t>& left) {
+    return left.load(std::memory_order_relaxed) > 0 && left.fetch_sub(1, std::memory_order_relaxed) > 0;
+  }
 
   // The least work that is worth sending to another machine.
   alignas(64) std::atomic<std::uint32_t> grain_nanoseconds{2'000'000};
@@ -50,6 +54,8 @@ struct PeerLoads {
   std::atomic<float> busy{0};  // the share of their time that this domain's workers have lately worked
   // How many more families may be sent. Work earns them, which bounds the cost of wrong estimates.
   alignas(64) std::atomic<std::int32_t> moves{0};
+  // How many more loops may be divided. A thief renews them, so a cluster that is busy anyway soon stops.
+  std::atomic<std::int32_t> splits{0};
   alignas(64) std::array<std::atomic<Standing>, most_domains> standings{};
   std::array<std::atomic<bool>, most_domains> senders{};  // since the last report
   alignas(64) std::array<std::atomic<PlaceShare>, most_domains> shares{};

@@ -87,7 +87,7 @@ void Agent::step(bool by_worker) {
     domain.network_bytes.set(static_cast<std::int64_t>(messenger_.traffic().bytes_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.
-  if (restorer_.done()) balancer_.tend(now, by_worker);
+  if (restorer_.done()) balancer_.tend(now, by_worker, exchange_.pulls().any());
   // A bounded number of rounds, so that waves cannot keep the caller for ever.
   constexpr int most_rounds = 16;
   bool moved = true;

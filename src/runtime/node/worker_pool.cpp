@@ -21,6 +21,9 @@ constexpr microseconds pump_interval{25};
 // A packet costs about as much as one of the longest brief tasks, so a run of them holds its messages longer.
 constexpr microseconds brief_task{8};
 constexpr microseconds longest_run{250};
+// Each poll answers what has come with packets of its own. So in such a run, tasks then get this many times
+// as long.
+constexpr int work_for_each_pump = 8;
 // One idle worker looks at a quiet network, and another takes over once it has not done so for this long.
 constexpr microseconds lookout_lease{10};
 constexpr microseconds housekeeping_interval{50};
@@ -31,6 +34,7 @@ constexpr microseconds unattended{600};
 // While workers fill every core, each of its looks stops one of them. So it looks less and less often.
 constexpr microseconds longest_gap{4000};
 constexpr microseconds soon{300};
+constexpr std::uint64_t least_bulk_bytes = 128 << 10;
 // The kernel often wakes a thread on the waker's core. Behind a spinner it would wait out a whole time slice.
 constexpr microseconds yield_interval{30};
 
@@ -136,9 +140,26 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
   // Busy workers take turns to look at a quiet network, and all help with a busy one.
   if (!idle && !own.network_is_busy && unwatched < pump_interval) return own.poller->flush();
   if (unwatched > pump_interval / 4) pumped_at.store(time, std::memory_order_relaxed);
-  own.network_is_busy = own.poller->drive();
+  own.network_is_busy = idle ? own.poller->drive() : drive_bulk(own, time);
   keep_house(time);
   hand_over_writing(time);
+}
+
+// A drive moves only so many bytes. With a task between each two, a large value would take many times as long
+// as it need, while its readers' machines stood idle. A program that gives priorities has tasks that must not
+// wait, and a slow network takes the bytes no sooner.
+bool WorkerPool::drive_bulk(Own& own, Instant time) {
+  if (domain_.peer_loads.has_priorities.load(relaxed) || domain_.uplink.slow.load(relaxed))
+    return own.poller->drive();
+  const auto moved = [transport = agent_->messenger().transport()] {
+    const rma::Traffic traffic = transport->traffic();
+    return traffic.bytes_sent + traffic.bytes_received;
+  };
+  for (;;) {
+    const std::uint64_t before = moved();
+    const bool any_came = own.poller->drive();
+    if (moved() - before < least_bulk_bytes || now() >= time + longest_gap) return any_came;
+  }
 }
 
 // This worker may be gone for a long task, so writing that is left over goes to a core that is free.
@@ -184,7 +205,8 @@ bool WorkerPool::work(Own& own) {
       use_network(own, time, false);
       const Instant pumped = now();
       worker.thread().network_nanoseconds.add((pumped - time).count());
-      next_pump = pumped + pump_interval;
+      const Duration owed_to_tasks = holds ? work_for_each_pump * (pumped - time) : Duration{};
+      next_pump = pumped + std::clamp<Duration>(owed_to_tasks, pump_interval, longest_run);
       if (ends_run) own.run = {pumped};
     }
   }

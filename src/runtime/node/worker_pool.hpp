@@ -97,6 +97,7 @@ class WorkerPool {
   [[nodiscard]] bool is_run_over(const Own& own, Instant time) const;
   bool send_posts(Own& own) const;
   void use_network(Own& own, Instant time, bool idle);
+  bool drive_bulk(Own& own, Instant time);
   void hand_over_writing(Instant time);
   void keep_house(Instant time);
 

@@ -11,6 +11,7 @@ using std::chrono::microseconds;
 
 constexpr microseconds look_interval{500};
 constexpr std::chrono::milliseconds team_interval{20};
+constexpr std::int32_t most_splits = 64;
 
 }  // namespace
 
@@ -24,6 +25,8 @@ Balancer::Balancer(Dataflow& flow, Messenger& messenger)
 bool Balancer::is_idle() const {
   // A machine that was left out for holding chains up would do the same to what it stole.
   if (domain_.peer_loads.share(domain_.index).is_dropped()) return false;
+  // It would go on taking tasks that wait for the same value, and leave their spawner with none.
+  if (is_pulling_) return false;
   const Budget& budget = domain_.budget;
   return domain_.scheduler.idle_workers() != 0 && budget.held_tasks() == 0 && budget.used() < budget.tight();
 }
@@ -147,8 +150,9 @@ void Balancer::make_offers(Instant now) {
   offer(Offer::batch, surplus.tasks, now);
 }
 
-void Balancer::tend(Instant now, bool by_worker) {
+void Balancer::tend(Instant now, bool by_worker, bool is_pulling) {
   if (domain_.alone()) return;
+  is_pulling_ = is_pulling;
   load_reporter_.tend(now);
   if (offers_.any()) offers_.take_back(domain_.scheduler.idle_workers() != 0 ? Instant::max() : now);
   if (const std::size_t best = best_offer(); now >= next_theft_ && best != lifelines_.size()) {
@@ -164,7 +168,10 @@ void Balancer::tend(Instant now, bool by_worker) {
       messenger_.send(lifeline.peer, {.priority = rma::control_priority, .patience = look_interval});
     }
   }
-  if (hungry_.empty() || now < next_look_ || (by_worker && domain_.scheduler.ready_tasks() <= 1)) return;
+  if (hungry_.empty() || now < next_look_) return;
+  std::atomic<std::int32_t>& splits = domain_.peer_loads.splits;
+  if (splits.load(relaxed) != most_splits) splits.store(most_splits, relaxed);
+  if (by_worker && domain_.scheduler.ready_tasks() <= 1) return;
   next_look_ = now + look_interval;
   if (domain_.scheduler.idle_workers() == 0) make_offers(now);
 }

@@ -20,7 +20,7 @@ class Balancer {
   // For `hungry`, `surplus`, `steal` and `standing`.
   void on_stealing(Message& message);
   // A worker that calls this is about to take a ready task, which is then no surplus.
-  void tend(Instant now, bool by_worker);
+  void tend(Instant now, bool by_worker, bool is_pulling);
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] std::uint64_t stolen() const { return stolen_ + offers_.claimed_tasks(); }
   [[nodiscard]] Offers& offers() { return offers_; }
@@ -65,6 +65,7 @@ class Balancer {
   Instant next_theft_;
   std::uint32_t first_victim_ = 0;
   std::uint64_t stolen_ = 0;
+  bool is_pulling_ = false;  // a large value, for which tasks are probably waiting
 };
 
 }  // namespace troth::runtime

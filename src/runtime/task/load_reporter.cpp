@@ -3,7 +3,6 @@
 namespace troth::runtime {
 namespace {
 
-using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 constexpr milliseconds load_look_interval{1};
@@ -41,8 +40,9 @@ void LoadReporter::measure_network(Instant now) {
   const auto publish = [](std::atomic<std::uint32_t>& figure, std::int64_t value) {
     if (figure.load(relaxed) != value) figure.store(static_cast<std::uint32_t>(value), relaxed);
   };
-  // The CPU and the time that a byte takes are judged from how far away peers are.
-  publish(peer_loads_.picoseconds_a_byte, round_trip > microseconds(400) ? 4000 : 500);
+  // The CPU and the time that a byte takes are judged from how far away peers are. The mean round trip will
+  // not do for that, since it includes the tasks that their workers were in.
+  publish(peer_loads_.picoseconds_a_byte, domain_.uplink.slow.load(relaxed) ? 4000 : 500);
   const Duration grain = std::clamp<Duration>(3 * round_trip, least_grain, most_grain);
   publish(peer_loads_.grain_nanoseconds, std::chrono::floor<milliseconds>(grain) / Duration(1));
 

@@ -7,6 +7,17 @@
 
 namespace troth::runtime {
 
+// The CPU for one message in a batch.
+inline constexpr std::chrono::microseconds message_time{1};
+
+// The task itself, its result, and a request and a value for each input.
+inline std::size_t messages_for(const Task& task) { return 2 * std::size_t{task.input_count} + 2; }
+
+// The least work that pays for a move whose bytes take that long.
+inline Duration work_worth_moving(const Task& task, Duration transfer) {
+  return 2 * (transfer + static_cast<std::int64_t>(messages_for(task)) * message_time);
+}
+
 // The bytes that would follow the task: its arguments, its inputs, and the values of the futures that it
 // passes on, which its descendants will read. `unset_bytes(cell)` guesses the size of a value that does not
 // exist yet.

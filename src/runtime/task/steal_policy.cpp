@@ -8,8 +8,7 @@ namespace {
 
 using std::chrono::microseconds;
 
-// The CPU for one message in a batch. A lone one costs about as much as `lone_message_bytes`.
-constexpr microseconds message_time{1};
+// A message that shares no packet costs about as much as this.
 constexpr std::size_t lone_message_bytes = 4096;
 constexpr std::size_t light_bytes = 2048;
 // Brief kinds are seldom timed, so one that waits this long may have turned long.
@@ -19,9 +18,6 @@ constexpr std::size_t largest_trial = 256;
 constexpr std::size_t largest_batch = 4096;
 constexpr std::size_t sampled_tasks = 64;
 constexpr std::size_t longest_search = 2048;
-
-// The task itself, its result, and a request and a value for each input.
-std::size_t messages_for(const Task& task) { return 2 * std::size_t{task.input_count} + 2; }
 
 bool is_placed(const Task& task) { return task.spec.place.by != place::rule::anywhere; }
 
@@ -70,7 +66,7 @@ StealPolicy::Verdict StealPolicy::judge(Task& task) const {
   const Duration transfer(domain_.peer_loads.nanoseconds_to_move(bytes));
   const Duration late = waited - steal_time_ - transfer;
   const Duration work = work_of(task);
-  if (work >= 2 * (transfer + static_cast<std::int64_t>(messages_for(task)) * message_time))
+  if (work >= work_worth_moving(task, transfer))
     return (late + backlog).count() >= 0 ? Verdict::goes : Verdict::stays;
   if (work != Duration{} && bytes > light_bytes) return Verdict::stays;
   const bool seems_brief = work != Duration{} && !kind.spawns.load(relaxed);

@@ -422,6 +422,7 @@ void Worker::submit_kept() {
 }
 
 void Worker::end_segment() {
+  placer_.end_segment();
   if (most_kept_ != 0) submit_kept();
   if (!abandoned_.empty()) fail_abandoned();
 }
