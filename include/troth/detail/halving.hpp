@@ -109,6 +109,8 @@ struct [[gnu::visibility("hidden")]] Halving {
   }
 
   static Total run(LoopPart part, const Shared&... shared) try {
+    // Such a loop never merges, so it need not be timed.
+    if constexpr (Work::gives_futures) return Work::run(part.begin, part.end, shared...);
     const LoopClock clock;
     Total total = Work::run(part.begin, part.end, shared...);
     clock.report(part.loop, part.end - part.begin);

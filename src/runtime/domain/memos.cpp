@@ -16,8 +16,8 @@ std::uint64_t Memos::hash_of(const Parcel& entry) {
 }
 
 // The low half of a hash has chosen the domain, so the high half chooses the shard.
-Cell* Memos::find_or_add(ThreadContext& context, Parcel& entry) {
-  const Listed wanted{hash_of(entry), &entry};
+Cell* Memos::find_or_add(ThreadContext& context, Parcel& entry, std::uint64_t hash) {
+  const Listed wanted{hash, &entry};
   const auto shard = listed_.lock(context, wanted.hash >> 32);
   const auto [listed, is_new] = shard->insert(wanted);
   if (is_new) {
@@ -31,7 +31,7 @@ Cell* Memos::find_or_add(ThreadContext& context, Parcel& entry) {
 
 void Memos::add(ThreadContext& context, Parcel& entry) {
   if (is_cold(entry)) return;
-  if (Cell* const known = find_or_add(context, entry)) context.release(*known);
+  if (Cell* const known = find_or_add(context, entry, hash_of(entry))) context.release(*known);
 }
 
 void Memos::remove(ThreadContext& context, Parcel& entry) {

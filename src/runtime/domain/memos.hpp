@@ -19,7 +19,7 @@ class Memos {
 
   // If another entry has that key, returns a new reference to its answer. Otherwise lists this one, which
   // must be warm, and returns null.
-  Cell* find_or_add(ThreadContext& context, Parcel& entry);
+  Cell* find_or_add(ThreadContext& context, Parcel& entry, std::uint64_t hash);
   // The same, for one that may be cold.
   void add(ThreadContext& context, Parcel& entry);
   // It does nothing unless this very entry is listed.

@@ -116,7 +116,6 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 void Dataflow::enrol(Task& task) {
   if ((task.spec.flags & TaskSpec::leaving) != 0) return;
   follow_scope(task);
-  if (task.spec.duty() == Duty::entry) domain().memos.add(*this, *task.arguments);
   if ((task.spec.flags & TaskSpec::watched) == 0) return;
   if (!domain().has_watched.load(relaxed)) domain().has_watched.store(true, relaxed);
   domain().watched.lock(*this, task.spec.name)->insert(&task);

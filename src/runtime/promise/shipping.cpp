@@ -66,6 +66,8 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
 }
 
 void ArrivedTask::land(Dataflow& flow) const {
+  // A restore has sent it after its key's home.
+  if (task.spec.duty() == Duty::entry) flow.domain().memos.add(flow, *task.arguments);
   flow.admit(task, epoch);
   flow.transit().landed.at(epoch % 2).add(1);
 }

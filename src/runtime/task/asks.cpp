@@ -15,7 +15,7 @@ namespace {
 
 struct KeyedEntry {
   Parcel& parcel;
-  std::uint64_t name;  // for the task: the same whoever asks first, and in every run
+  std::size_t naming_bytes;  // the key begins with these, which are the same whoever asks, and in every run
 };
 
 // A future counts by its address, which is never issued twice. The table's own are the last two handles.
@@ -34,20 +34,21 @@ KeyedEntry make_entry(ThreadContext& context, std::uint32_t kind, Parcel& argume
     put(&slice.size, sizeof slice.size);
     put(slice.data, slice.size);
   }
-  const std::uint64_t name = XXH3_64bits(entry.body, next - entry.body);
+  const std::size_t naming_bytes = next - entry.body;
   for (const Handle& handle : arguments.handles()) {
     const Address address = handle.cell != nullptr ? handle.cell->address : Address{};
     put(&address, sizeof address);
   }
-  return {entry, name};
+  return {entry, naming_bytes};
 }
 
 }  // namespace
 
 void Worker::answer(Task& ask) {
   const std::uint32_t kind = ask.spec.ordinal;
-  const auto [entry, name] = make_entry(*this, kind, *ask.arguments);
-  const troth::place home = on_node(Memos::hash_of(entry));
+  const auto [entry, naming_bytes] = make_entry(*this, kind, *ask.arguments);
+  const std::uint64_t hash = Memos::hash_of(entry);
+  const troth::place home = on_node(hash);
   const bool has_travelled = (ask.spec.flags & TaskSpec::routed) != 0;
   const DomainIndex there = has_travelled ? domain().index : domain().locate({}, home).domain;
   const bool is_home = there == domain().index;
@@ -59,7 +60,7 @@ void Worker::answer(Task& ask) {
   entry.handles()[Memos::closed] = {&closed, Role::input};
   entry.handles()[Memos::answer] = {&fresh, Role::future};
 
-  if (Cell* const known = domain().memos.find_or_add(*this, entry)) {
+  if (Cell* const known = domain().memos.find_or_add(*this, entry, hash)) {
     release(entry);
     returned_future_ = known;
     if (domain().cut.epoch.load(std::memory_order_acquire) == epoch_) return;
@@ -76,7 +77,7 @@ void Worker::answer(Task& ask) {
   at_home.flags |= TaskSpec::routed | TaskSpec::pinned;
   Task& next = allocate_next(ask, is_home ? ask.spec : at_home, is_home);
   if (is_home) {
-    next.spec.name = name;
+    next.spec.name = XXH3_64bits(entry.body, naming_bytes);
     next.spec.kind = kind;
     next.spec.site = {};
     next.spec.ordinal = 0;
