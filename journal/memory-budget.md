@@ -67,3 +67,15 @@ holds 4 KiB peaks at 19.5 MiB, most of it the program's own pages.
 
 A placed recursion failed because tasks that hop between machines unfold breadth first. My first fix started the spawning tasks
 locally but left their place in the spec. The sums that they spawned inherited it, and the job still failed at 140 MiB.
+
+## The program's own pages
+
+A node may have 10 MiB resident beyond its budget. `pressure all_live 65536 940` fills 64 MiB by design, and beside checkpoints it once
+came within 0.03 MiB of that bound. I suspected the savers' buffers, but they were 0.5 MiB. Unchanged pages of the program and of
+the C library were 7.4 MiB, and they grow with the code.
+
+| Option | Verdict |
+|---|---|
+| Unmap them once in every node, before its workers start | In 25 runs each, the margin rose from 0.3-1.9 MiB to 2.8-3.5. A trivial job went from 424 page faults and 7.1 ms of CPU to 518 and 8.9. |
+| Do so only under a budget of at most 128 MiB | Chosen. Beside a larger one the gain is under 2%. |
+| Trust the segments' flags, without asking the kernel which pages are the file's | It would remove a debugger's breakpoints, and zero a packed program. Reasoned. |
