@@ -19,6 +19,7 @@
 #include "runtime/guest/open_files.hpp"
 #include "runtime/guest/process_limits.hpp"
 #include "runtime/guest/standard_input.hpp"
+#include "runtime/guest/startup_pages.hpp"
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/process_host.hpp"
@@ -249,6 +250,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   ProcessHost host(launch, domain, libraries.get());
   Agent agent(domain, host, make_transport, options);
   Threads threads(domain, wakeups, numa, &agent, launch.crowded);
+  if (launch.memory_bytes <= most_budget_for_shedding) shed_startup_pages();
   host.watch(threads, nodes, own_identity);
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();
