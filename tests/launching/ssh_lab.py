@@ -26,9 +26,10 @@ class SshLab(ClusterTest):
             subprocess.run(
                 ["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", self.scratch / key], check=True
             )
-        # Bound and never listening: it keeps the port ours, and makes "closed" refuse connections.
+        # Bound and never listening: it keeps the port ours on every host, and makes "closed" refuse connections.
         reservation = self.enterContext(socket.socket())
-        reservation.bind((ADDRESSES["closed"], 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("", 0))
         port = self.port = reservation.getsockname()[1]
         (self.scratch / "known_hosts").write_text("server " + (self.scratch / "host_key.pub").read_text())
         self.config.write_text(

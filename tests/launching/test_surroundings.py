@@ -1,6 +1,7 @@
 """What a program gets from its surroundings, and what the user gets back, directly and on a cluster."""
 
 import base64
+import contextlib
 import glob
 import json
 import os
@@ -138,7 +139,8 @@ class ResultTest(ShellTest):
         self.assertTrue(any(folder.rglob("keeper.json")))
         for number in (signal.SIGSTOP, signal.SIGKILL):
             for pid in self.processes():
-                os.kill(pid, number)
+                with contextlib.suppress(ProcessLookupError):  # it may have died with its parent
+                    os.kill(pid, number)
         run.communicate()
         eventually("all are gone", lambda: not self.processes())
         self.assert_prints("run -- guest sum", b"0\n")

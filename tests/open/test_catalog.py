@@ -4,6 +4,8 @@ import shutil
 
 from harness import ClusterTest, eventually
 
+ISOLATED = True  # or another test could take the port of a machine that is down
+
 
 class CatalogTest(ClusterTest):
     def start_keepers(self, *names: str) -> None:

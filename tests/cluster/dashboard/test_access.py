@@ -1,7 +1,7 @@
 """Who may look at a cluster, and what they are told by one that is large, busy or broken."""
 
+import contextlib
 import json
-import pathlib
 import socket
 import ssl
 import struct
@@ -9,6 +9,11 @@ import subprocess
 
 from harness import eventually
 from watching import WatchingTest, get, impostor, reserved_port
+
+
+def listening_at(*pids: object) -> set[str]:
+    listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
+    return {line.split()[3] for line in listeners if any(f"pid={pid}," in line for pid in pids)}
 
 
 class AccessTest(WatchingTest):
@@ -27,14 +32,13 @@ class AccessTest(WatchingTest):
         self.assertEqual(self.get("../credentials/member.key")[0], 404)
 
         port = int(self.url.split(":")[2].strip("/"))
-        sockets = [line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()]
-        listening = [fields[1] for fields in sockets if fields[1].endswith(f":{port:04X}") and fields[3] == "0A"]
-        self.assertEqual(listening, [f"0100007F:{port:04X}"])
+        self.assertEqual(listening_at(self.dashboard.pid), {f"127.0.0.1:{port}"})
 
         old = self.token
         self.assertNotIn(old, self.close_dashboard(self.dashboard))
         for file in self.scratch.rglob("*"):
-            self.assertFalse(file.is_file() and old.encode() in file.read_bytes(), file)
+            with contextlib.suppress(FileNotFoundError):  # the job's checkpoints come and go
+                self.assertFalse(file.is_file() and old.encode() in file.read_bytes(), file)
         self.open_dashboard()
         self.assertEqual(self.get("overview", old)[0], 401)
 
@@ -125,9 +129,7 @@ class AccessTest(WatchingTest):
         # The others are the catalog's, and its etcd's two.
         pid = self.machine("m0")["keeper_pid"]
         owners = [pid, *subprocess.check_output(["pgrep", "--parent", str(pid)], text=True).split()]
-        listeners = subprocess.check_output(["ss", "-Hltnp"], text=True).splitlines()
-        own = [line for line in listeners if any(f"pid={owner}," in line for owner in owners)]
-        others = {int(line.split()[3].split(":")[1]) for line in own} - {port}
+        others = {int(each.split(":")[1]) for each in listening_at(*owners)} - {port}
         self.assertEqual(len(others), 3)
         for other in others:
             self.assertRaises(OSError, ask, other, b"GET /version HTTP/1.1\r\nHost: localhost\r\n\r\n")

@@ -9,7 +9,7 @@ import urllib.parse
 from typing import Any
 
 from harness import eventually
-from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest, free_port, get
+from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest, get
 
 
 @unittest.skipUnless(shutil.which("prometheus"), "needs prometheus")
@@ -37,7 +37,7 @@ class PrometheusTest(WatchingTest):
         }
         settings = {"global": {"scrape_interval": "2s"}, "scrape_configs": [by_token, by_certificate]}
         (self.scratch / "prometheus.yml").write_text(json.dumps(settings))
-        self.address = f"127.0.0.1:{free_port()}"
+        self.address = f"127.0.0.1:{self.reserve_port()}"
         command = ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--log.level=error"]
         server = subprocess.Popen([*command, f"--web.listen-address={self.address}"], cwd=self.scratch)
         self.addCleanup(server.wait)

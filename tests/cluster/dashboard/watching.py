@@ -37,11 +37,6 @@ def get(url: str, token: str = "", tls: ssl.SSLContext | None = None) -> tuple[i
         return error.code, error.read().decode()
 
 
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
 @contextlib.contextmanager
 def reserved_port() -> Iterator[int]:
     """A server may listen there, but the kernel gives it to nobody who asks for any port."""
