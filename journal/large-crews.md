@@ -32,7 +32,7 @@ Fetches from one source now take turns.
 | Begin every job on one machine | A start on 1,000 took only 0.4 to 2 s in earlier versions, and every job without groups would pay. Reasoned. |
 | **Run the root again** | On 128 real machines the trunk was on one after 1.5 to 1.8 s. `machines()` had to go on saying 128, or the root would ask for other groups. |
 
- for 128 real machines
+## The questions for 128 real machines
 
 Stand-ins share their cores, only nap, and pay nothing for a packet. So they cannot say:
 
@@ -70,6 +70,15 @@ A job on 300 stand-ins never ended, with the old code or the new. The host gives
 On 32 cores, 1,000 need about 32,000 threads at a job's start, which is the host's limit. One run got through with 975, and kept them all at work until 4,000 systems were done.
 **The job then hung.** A keeper wrote to its nodes without waiting, and dropped what the socket did not take, which a few hundred results at once can fill. That was found by reading,
 and a test shows the loss. Such messages now wait their turn. A second run on 1,000 ran out of threads, so no job has yet ended on more than 128.
+
+## The questions for 1,000 real machines
+
+Jobs have ended on 128 real machines and on 700 stand-ins. Neither has a dispatcher that serves 1,000 from one shared core, and only beyond 256 real machines is a first packet to a peer delayed for seconds.
+
+1. Do 4,000 systems get 80% of the machines' measured speed, and 70% with one destroyed every 10 s? We expect 76 to 80%, and 70 to 77%.
+2. Where does the rest go: the start, the dispatcher or the last round?
+3. Is a silent machine given up within 3 s, and no healthy one, even when a tenth is cut off and healed?
+4. Do a hot value and one large system still end, with the right answer, and how much later than on 128?
 
 ## The shelved work on stealing
 
