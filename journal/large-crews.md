@@ -80,6 +80,8 @@ Jobs have ended on 128 real machines and on 700 stand-ins. Neither has a dispatc
 3. Is a silent machine given up within 3 s, and no healthy one, even when a tenth is cut off and healed?
 4. Do a hot value and one large system still end, with the right answer, and how much later than on 128?
 
+**The 1,000 were refused: no more than 500 were to be had.** That is still beyond 256, so the same questions go to 500 machines, as 1,000 nodes, with 2,000 systems.
+
 ## The shelved work on stealing
 
 Its heirs handed a begun system to a quicker machine, which moving a group now does. [The rest](../experiments/fewer-steals/README.md) was brought up to date and simulated.
