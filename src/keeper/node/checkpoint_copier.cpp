@@ -27,11 +27,11 @@ struct CheckpointCopier::State {
   bool cancelled = false;
   const std::shared_ptr<CopyPace> pace = std::make_shared<CopyPace>();
 
-  // Requires: the mutex.
-  FileStreams& streams_to(const std::string& address) {
+  // Requires: the mutex. Once that is released, use_partners() may drop them.
+  std::shared_ptr<FileStreams> streams_to(const std::string& address) {
     std::shared_ptr<FileStreams>& found = streams[address];
     if (!found) found = std::make_shared<FileStreams>(machine, job, token, address, pace);
-    return *found;
+    return found;
   }
 
   void secure(std::vector<SavedPart> parts) {
@@ -80,18 +80,17 @@ struct CheckpointCopier::State {
 
   void send_once(const std::string& address, const std::vector<SavedPart>& parts) {
     std::unique_lock lock(mutex);
-    require_wanted();
-    if (only && std::ranges::count(*only, address) == 0) throw std::runtime_error("its partner has changed");
-    FileStreams& ahead = streams_to(address);
+    require_wanted(address);
+    const std::shared_ptr<FileStreams> ahead = streams_to(address);
     lock.unlock();
-    ahead.wait();
+    ahead->wait();
     std::shared_ptr<Connection> partner = connect(address);
     FileSizes lacking = CheckpointStore::offer(*partner, job, token, parts);
     if (total_bytes(lacking) >= least_streamed_bytes) {
       partner.reset();
-      ahead.add({.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
-                parts.front().token != token);
-      ahead.wait();
+      ahead->add({.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
+                 parts.front().token != token);
+      ahead->wait();
       partner = connect(address);
       lacking = CheckpointStore::offer(*partner, job, token, parts);
     }
@@ -105,14 +104,15 @@ struct CheckpointCopier::State {
     if (!partner || now() > until) partner = std::make_shared<Connection>(machine.tls, address);
     partner->set_timeout(bulk_timeout);
     const std::lock_guard lock(mutex);
-    require_wanted();
+    require_wanted(address);
     current = partner;
     return partner;
   }
 
   // Requires: the mutex.
-  void require_wanted() const {
+  void require_wanted(const std::string& address) const {
     if (cancelled) throw std::system_error(std::make_error_code(std::errc::operation_canceled));
+    if (only && std::ranges::count(*only, address) == 0) throw std::runtime_error("its partner has changed");
   }
 };
 
@@ -153,7 +153,7 @@ void CheckpointCopier::begin(const SavedPart& piece) {
   });
   const std::lock_guard lock(state_->mutex);
   for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next)
-    state_->streams_to(state_->partners[next]).add(piece, false);
+    state_->streams_to(state_->partners[next])->add(piece, false);
 }
 
 void CheckpointCopier::hurry(bool hurries) { state_->pace->hurries = hurries; }

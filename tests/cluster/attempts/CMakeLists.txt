@@ -1,4 +1,5 @@
-troth_test(store_test UNSANITIZED SOURCES blob_store_test.cpp checkpoint_store_test.cpp LIBRARIES troth_keeper)
+troth_test(store_test UNSANITIZED SOURCES blob_store_test.cpp checkpoint_copier_test.cpp checkpoint_store_test.cpp
+           LIBRARIES troth_keeper)
 
 add_executable(errand errand.cpp)
 target_link_libraries(errand PRIVATE troth::troth)
