@@ -77,6 +77,7 @@ class Cluster {
   std::map<std::string, Machine> machines;
   std::optional<GroupPlan> plan;
   int interrupted = 0;  // attempts that a live machine was told to drop
+  int results_to_lose = 0;
   int steps_between_cuts = 30;
   std::uint64_t system_bytes = 30 << 20;
 
@@ -106,7 +107,8 @@ class Cluster {
       for (const GroupOrder& order : orders) machines[name].orders[order.id] = order;
     }
     for (const GroupPlan::Finished& each : plan->take_finished())
-      plan->note_fetched(each.id, machines[each.machine].orders.contains(each.id), now);
+      plan->note_fetched(each.id, results_to_lose-- <= 0 && machines[each.machine].orders.contains(each.id),
+                         now);
     for (const GroupPlan::Answer& answer : plan->take_answers()) {
       std::string expected;
       for (const std::uint64_t serial : answer.serials) {
@@ -219,6 +221,29 @@ TEST(GroupPlan, NoLossInterruptsASurvivorWhileThereIsWorkForAll) {
       if (cluster.one_in(50)) cluster.kill(cluster.any(), 2s, 4s);
       if (cluster.one_in(300)) cluster.replace_dispatcher();
     });
+  }
+}
+
+TEST(GroupPlan, CountsAGroupOnceThoughItsFirstResultIsLost) {
+  Cluster cluster(1, 3, 6, 5s);
+  cluster.results_to_lose = 2;
+  cluster.run();
+  EXPECT_EQ(cluster.plan->tally().groups.done, 6U);
+}
+
+TEST(GroupPlan, AStarvedPartnerIsReplacedOnlyIfThatLasts) {
+  for (const Duration spell : {3s, 8s}) {
+    Cluster cluster(1, 6, 12, 30s);
+    const Instant from = cluster.now + 5s;
+    std::set<Names> partners;
+    cluster.run([&] {
+      cluster.machines["m3"].cpu_share = cluster.now > from && cluster.now < from + spell ? 0.1 : 1;
+      for (const auto& [id, order] : cluster.machines["m0"].orders) {
+        if (cluster.now < from + 15s && order.machines == Names{"m0"}) partners.insert(order.partners);
+      }
+    });
+    EXPECT_TRUE(partners.contains({"m3"}));
+    EXPECT_EQ(partners.size(), spell == 3s ? 1U : 2U);
   }
 }
 

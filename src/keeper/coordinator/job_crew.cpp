@@ -18,8 +18,9 @@ constexpr std::size_t few_parts = 32;
 }  // namespace
 
 Names JobCrew::machines() const {
+  if (!crew_) return {};
   Names names;
-  for (const auto& [name, boot] : crew_.value_or(Crew()).boots) names.push_back(name);
+  for (const auto& [name, boot] : crew_->boots) names.push_back(name);
   std::ranges::sort(names, NaturalOrder());
   return names;
 }

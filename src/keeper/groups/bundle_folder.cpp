@@ -12,12 +12,11 @@ BundleFolder::BundleFolder(const Machine& machine, std::string life, Owner owner
       folder_(machine.work_dir() / (plain_name(life_) + (owner == Owner::hand ? ".bundles" : ".offered"))) {}
 
 Blob BundleFolder::take(const fs::path& file) const {
-  Checksum checksum;
-  read_chunks(file, [&](std::string_view chunk) { checksum.add(chunk); });
+  Blob blob = identify(file);
   create();
   fs::last_write_time(file, fs::file_time_type::clock::now());
-  fs::rename(file, path_of(checksum.blob()));
-  return checksum.blob();
+  fs::rename(file, path_of(blob));
+  return blob;
 }
 
 fs::path BundleFolder::obtain(const Blob& blob, const std::string& address, const std::string& relay) const {

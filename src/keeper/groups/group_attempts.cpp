@@ -15,6 +15,8 @@ namespace {
 
 constexpr unsigned most_group_failures = 2;
 constexpr std::uint32_t most_group_attempts = 65000;
+// On a machine of few cores, taking a copy starves a group for a while. A change would break that copy off.
+constexpr Duration patience_with_starved_partner = 5s;
 
 }  // namespace
 
@@ -81,12 +83,13 @@ void GroupPlan::mend_partners(Group& group) {
   if (order.machines.size() != 1) return;
   const std::string& own = order.machines.front();
   // At least half of the machines are fed, if any is starved.
-  const auto will_do = [this](const Hand& hand) {
+  const auto will_do = [this](const Hand& hand, Duration patience = {}) {
+    const bool starves = hand.is_starved && (patience == 0s || hand.heard_at >= hand.fed_at + patience);
     return hand.heard && (!hand.leaving || staying_.empty()) &&
-           !(hand.is_starved && cores_are_own_ && staying_.size() > 2);
+           !(starves && cores_are_own_ && staying_.size() > 2);
   };
   if (!order.partners.empty() && is_heard(order.partners.front()) &&
-      will_do(hands_.at(order.partners.front())))
+      will_do(hands_.at(order.partners.front()), group.moves_by ? 0s : patience_with_starved_partner))
     return;
   Locations all;
   for (const auto& [name, hand] : hands_) {
@@ -249,7 +252,6 @@ void GroupPlan::finish(Group& group, Instant now) {
     if (order.machines.size() == 1) hand.done += work;
   }
   group.bound_for.clear();
-  past_.groups.done += count_wanted(order.bundles);
   free_machines(group);
   order.machines.resize(1);
   order.holders.clear();

@@ -244,6 +244,7 @@ void GroupPlan::note_fetched(const std::string& id, bool fetched, Instant now) {
   Group& group = found->second;
   if (fetched) {
     group.stage = Stage::done;
+    past_.groups.done += count_wanted(group.order.bundles);
     group.commits_left = commits_to_keep_result;
     unfetched_in_a_row_ = 0;
     return;
