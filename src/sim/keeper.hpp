@@ -34,6 +34,7 @@ class Keeper {
   // What domains report; see runtime::Host.
   void ended(Ending ending);
   void offer_groups(const std::vector<launch::GroupRequest>& requests) {
+    ++probes_[Probe::offers_of_groups];
     requests_.insert(requests_.end(), requests.begin(), requests.end());
   }
   void groups_failed();

@@ -61,6 +61,7 @@ enum class Probe : std::uint8_t {
   files_emitted,
   files_emitted_again,
   messages_awaited,
+  offers_of_groups,
   expected_errors,
   peak_heap_bytes,  // of any one domain, so a sweep takes the greatest
   count,
@@ -113,6 +114,7 @@ class Probes {
                                                             "files_emitted",
                                                             "files_emitted_again",
                                                             "messages_awaited",
+                                                            "offers_of_groups",
                                                             "expected_errors",
                                                             "peak_heap_bytes"};
 

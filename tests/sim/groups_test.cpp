@@ -82,6 +82,33 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
 
 Count word_after(Count /*after*/, const Block& block) { return word_of(block); }
 
+// All read one block, and either one word or a word each.
+template <bool WordEach>
+future<Count> sharers(const Arguments& /*unused*/) {
+  const future<Block> block = ready(filled(2 << 20, 1));
+  future<Count> word = ready(Count{0});
+  std::vector<future<Count>> words;
+  for (Count each = 0; each < 48; ++each) {
+    if (WordEach) word = ready(each);
+    words.push_back(spawn<word_after>({.team = part(each, 48), .group = true}, word, block));
+  }
+  return spawn<add_up>(words);
+}
+
+TEST(Groups, ThoseOfABatchLoadWhatTheyShareOnce) {
+  Settings settings = four;
+  settings.uneven = settings.faults.refuses_spills = true;
+  const Probes probes = run_seeds(3, settings, program_of<sharers<false>>(48, 50));
+  EXPECT_EQ(probes[Probe::ungrouped], 0U);
+  EXPECT_EQ(probes[Probe::offers_of_groups], 3U);
+}
+
+TEST(Groups, ThoseWhoseFilesTakeThreeBudgetsAreOfferedInTurns) {
+  const Probes probes = run_seeds(1, four, program_of<sharers<true>>(48, 50));
+  EXPECT_EQ(probes[Probe::groups_run], 48U);
+  EXPECT_GE(probes[Probe::offers_of_groups], 3U);
+}
+
 // The withheld tasks' arguments take over half of a budget, so a machine that restores them cannot send all.
 future<Count> laden(const Arguments& /*unused*/) {
   future<Count> later = ready(Count{1});

@@ -70,7 +70,11 @@ class BundleWriter {
   void put(Parcel& parcel, const Numbering& number_of);
   // Requires: none is missing.
   void put(const Reach& reach);
-  void flush() { out_.flush(); }
+  // Returns the file's size.
+  std::uint64_t flush() {
+    out_.flush();
+    return out_.file().bytes;
+  }
 
  private:
   // They last until the next call.

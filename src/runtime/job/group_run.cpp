@@ -10,11 +10,11 @@ namespace {
 constexpr std::size_t most_unread_texts = 3;
 
 // Adds the results that the trunk reads to `outputs`, each with a reference.
-void spawn_bundled(Worker& worker, const std::string& tasks_file, const std::string& values_file,
+void spawn_bundled(Worker& worker, const std::string& tasks_file, const std::vector<Cell*>& values,
                    std::vector<Cell*>& outputs) {
   Domain& domain = worker.domain();
   const Epoch epoch = worker.thread().epoch.load();
-  std::vector<Cell*> cells = BundleReader(worker, values_file).values(epoch);
+  std::vector<Cell*> cells = values;
   BundleReader in(worker, tasks_file);
   const auto tasks = in.record().get_all<std::vector<BundledTask>>();
   std::size_t number = cells.size();
@@ -27,7 +27,7 @@ void spawn_bundled(Worker& worker, const std::string& tasks_file, const std::str
     worker.route(task);
     worker.submit(task, epoch);
   }
-  for (Cell* const cell : cells) worker.release(*cell);
+  for (Cell* const cell : std::span(cells).subspan(values.size())) worker.release(*cell);
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): it is an Entry
@@ -36,8 +36,15 @@ future<report> enter_group(std::vector<std::string> files) {
   worker.forbid_passing();
   std::vector<Cell*> outputs;
   try {
-    for (std::size_t index = 0; index < files.size(); index += 2)
-      spawn_bundled(worker, files[index], files.at(index + 1), outputs);
+    std::map<std::string, std::vector<Cell*>> values;  // by file, which bundles may share
+    for (std::size_t index = 0; index < files.size(); index += 2) {
+      const auto [entry, is_new] = values.try_emplace(files.at(index + 1));
+      if (is_new) entry->second = BundleReader(worker, entry->first).values(worker.thread().epoch.load());
+      spawn_bundled(worker, files[index], entry->second, outputs);
+    }
+    for (const auto& [file, cells] : values) {
+      for (Cell* const cell : cells) worker.release(*cell);
+    }
   } catch (const std::exception& problem) {
     // No checkpoint may hold a group that is half made.
     worker.domain().fail(std::string("a bundle cannot be read: ") + problem.what());

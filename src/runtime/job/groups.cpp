@@ -13,6 +13,9 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::size_t most_groups_out = 16384;
+// Groups whose inputs differ at all have a copy each of those that they share. So beyond this many for each
+// machine, their files may take only a budget of the disk.
+constexpr std::size_t least_groups_out = 4;
 // Results all come to one domain, where the tasks themselves would have left them on many.
 constexpr std::size_t results_share = 2;  // of the budget
 constexpr std::size_t slight_result_bytes = 4096;
@@ -144,8 +147,9 @@ void Groups::take_in() {
 void Groups::be_patient() { patient_until_ = domain_.clock.now() + patience_of_stages; }
 
 void Groups::end_patience(bool job_is_busy) {
-  std::vector<Task*> stages = unoffered_tasks();
+  take_in();
   if (domain_.clock.now() < patient_until_) return;
+  std::vector<Task*> stages = unoffered_tasks();
   std::erase_if(stages, std::not_fn(is_stage));
   if (!job_is_busy && !stages.empty()) return be_patient();
   patient_until_ = Instant::max();
@@ -216,7 +220,7 @@ GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::strin
   if (is_new) {
     BundleWriter out(flow_, values->second, false);
     out.put(reach);
-    out.flush();
+    group.bytes = out.flush();
   }
 
   const std::string name = fmt::format("{}.tasks", serial);
@@ -233,14 +237,22 @@ GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::strin
       return maker ? static_cast<std::uint32_t>(reach.values().size()) + *maker : reach.number_of(cell);
     });
   }
-  out.flush();
+  group.bytes += out.flush();
   return {serial, name, values->second, group.tasks.front()->spec.team.share()};
+}
+
+bool Groups::has_enough_out(std::size_t times) const {
+  const std::size_t machines =
+      std::size_t{domain_.attempt.job_width} * domain_.logical_machines.machines_in({});
+  const std::size_t count = times * out_.size();
+  return count >= most_groups_out ||
+         (count >= least_groups_out * machines && times * bytes_out_ >= domain_.budget.limit());
 }
 
 void Groups::on_quiet() {
   if (has_given_up_ || (!out_.empty() && !awaits_quiet())) return;
   planned_at_ = progress();
-  if (out_.size() > most_groups_out / 2) return;
+  if (has_enough_out(2)) return;
   const std::vector<Task*> withheld = unoffered_tasks();
   std::vector<Task*> ready = withheld;
   const std::vector<Task*> shared = take_shared_stages(ready);
@@ -260,14 +272,15 @@ void Groups::on_quiet() {
 }
 
 void Groups::offer(std::vector<std::vector<Task*>> sets) {
-  sets.resize(std::min(sets.size(), most_groups_out - out_.size()));
   std::vector<GroupRequest> requests;
   std::map<std::vector<Cell*>, std::string> value_files;
   try {
     for (std::vector<Task*>& tasks : sets) {
+      if (has_enough_out(1)) break;
       Group group{std::move(tasks)};
       requests.push_back(write(group, value_files));
       tasks_out_ += group.tasks.size();
+      bytes_out_ += group.bytes;
       for (Task* const task : group.tasks) unoffered_.erase(task);
       out_.emplace(last_serial_, std::move(group));
     }
@@ -350,6 +363,7 @@ void Groups::open(const GroupResult& result) {
       flow_.free_task(*task);
     }
     tasks_out_ -= group.tasks.size();
+    bytes_out_ -= group.bytes;
     domain_.withheld_tasks.fetch_sub(group.tasks.size());
   }
   for (Cell* const cell : cells) flow_.release(*cell);

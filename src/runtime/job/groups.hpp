@@ -43,6 +43,7 @@ class Groups {
   struct Group {
     std::vector<Task*> tasks;     // by name
     std::vector<bool> is_read{};  // outside the group
+    std::uint64_t bytes = 0;      // of the files that were written for it
   };
 
   [[nodiscard]] std::int64_t progress() const;
@@ -51,6 +52,8 @@ class Groups {
   [[nodiscard]] std::vector<Task*> unoffered_tasks();
   // Keeps those that could go now. Returns false if some must first run here, or values are on their way.
   bool keep_ready(std::vector<Task*>& tasks);
+  // Whether as many groups are out as may be, if there were `times` as many.
+  [[nodiscard]] bool has_enough_out(std::size_t times) const;
   void offer(std::vector<std::vector<Task*>> sets);
   GroupRequest write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files);
   void run_here(std::span<Task* const> tasks);
@@ -67,6 +70,7 @@ class Groups {
   std::map<std::uint64_t, Group> out_;  // by serial
   std::uint64_t last_serial_ = 0;
   std::size_t tasks_out_ = 0;
+  std::uint64_t bytes_out_ = 0;
   std::size_t last_withheld_ = 0;
   std::int64_t planned_at_ = -1;  // progress()
   std::deque<GroupResult> results_;
