@@ -12,11 +12,14 @@ Count toil(Count milliseconds) {
   return 1;
 }
 
-template <Count Systems>
+template <Count Systems, bool InTurn = false>
 future<Count> toilers(const Arguments& /*unused*/) {
   std::vector<future<Count>> ones;
-  for (Count each = 0; each < Systems; ++each)
-    ones.push_back(spawn<toil>({.team = part(each, Systems), .group = true}, Count{900}));
+  for (Count each = 0; each < Systems; ++each) {
+    hints own{.team = part(each, Systems), .group = true};
+    if (InTurn) own.priority = each;
+    ones.push_back(spawn<toil>(own, Count{900}));
+  }
   return spawn<add_up>(ones);
 }
 
@@ -59,6 +62,18 @@ TEST(Groups, ATrunkThatIsRestoredOnFewerMachinesAsksForTheSameGroups) {
   const Probes probes = run_seeds(1, settings, program_of<toilers<4>>(4, 6));
   EXPECT_EQ(probes[Probe::groups_run], 4U);
   EXPECT_EQ(probes[Probe::groups_kept], 4U);
+}
+
+TEST(Groups, ARootThatRunsAgainOnOneMachineAsksForTheSameGroups) {
+  Settings settings = four;
+  settings.domains = 2;
+  settings.checkpoint_interval = 10s;
+  settings.loss = {.at = 500ms};
+  for (const Program& program : {program_of<toilers<4>>(4, 6), program_of<toilers<4, true>>(4, 6)}) {
+    const Probes probes = run_seeds(1, settings, program);
+    EXPECT_EQ(probes[Probe::groups_run], 4U);
+    EXPECT_EQ(probes[Probe::groups_kept], 4U);
+  }
 }
 
 TEST(Groups, ALoneOneRunsInTheJobItself) {

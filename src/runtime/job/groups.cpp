@@ -119,7 +119,7 @@ TaskSpec spec_in_group(TaskSpec spec) {
   spec.priority = given_priority(spec);
   if (spec.place.by == place::rule::anywhere) spec.place = anywhere();
   spec.team = {};
-  spec.flags &= ~TaskSpec::group;
+  spec.flags &= ~(TaskSpec::group | TaskSpec::unranked);
   spec.depth = spec.rank_bits = 0;
   return spec;
 }
