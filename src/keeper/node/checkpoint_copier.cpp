@@ -100,10 +100,13 @@ struct CheckpointCopier::State {
   }
 
   std::shared_ptr<Connection> connect(const std::string& address) {
+    std::unique_lock lock(mutex);
+    require_wanted(address);
+    lock.unlock();
     auto [partner, until] = std::exchange(lingering[address], {});
     if (!partner || now() > until) partner = std::make_shared<Connection>(machine.tls, address);
     partner->set_timeout(bulk_timeout);
-    const std::lock_guard lock(mutex);
+    lock.lock();
     require_wanted(address);
     current = partner;
     return partner;
