@@ -2,10 +2,12 @@
 
 Five real keepers hold the catalog. This script plays one more machine for each job, behind 28 relays. Each
 reports its progress at every tick, and has a checkpoint ready a second after the last was committed.
+At the end two of the real keepers fall silent, one after the other.
 """
 
 import asyncio
 import json
+import os
 import pathlib
 import re
 import shutil
@@ -13,6 +15,7 @@ import ssl
 import struct
 import sys
 import time
+from signal import SIGSTOP
 from typing import Any
 
 from harness import ClusterTest, cpu_seconds
@@ -150,6 +153,15 @@ async def measure(cluster: ClusterTest, count: int) -> None:
             role = "coordinator" if pid == coordinator["keeper_pid"] else name.read().strip()
         print(f"  {role} {(cpu_seconds(pid) - seconds) / WINDOW_SECONDS:.3f}", end="")
     print("\n", (await call(await dial(), "status", most_jobs=0, jobs=False))["job_counts"])
+
+    log = cluster.folder(status["coordinator"]) / "keeper.log"
+    for victim in [each for each in status["machines"] if each["name"] != status["coordinator"]][-2:]:
+        os.kill(victim["keeper_pid"], SIGSTOP)
+        began = time.monotonic()
+        while f" {victim['name']} is down" not in log.read_text():
+            await asyncio.sleep(0.02)
+        print(f"a silent machine was given up after {time.monotonic() - began:.2f} s")
+    print(log.read_text().count(" is down"), "were given up in all")
 
 
 def main() -> None:
