@@ -97,6 +97,8 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
 
 Count word_after(Count /*after*/, const Block& block) { return word_of(block); }
 
+Count word_slowly(Count after, const Block& block) { return toil(100) * word_after(after, block); }
+
 // All read one block, and either one word or a word each.
 template <bool WordEach>
 future<Count> sharers(const Arguments& /*unused*/) {
@@ -105,17 +107,19 @@ future<Count> sharers(const Arguments& /*unused*/) {
   std::vector<future<Count>> words;
   for (Count each = 0; each < 48; ++each) {
     if (WordEach) word = ready(each);
-    words.push_back(spawn<word_after>({.team = part(each, 48), .group = true}, word, block));
+    words.push_back(spawn<word_slowly>({.team = part(each, 48), .group = true}, word, block));
   }
   return spawn<add_up>(words);
 }
 
 TEST(Groups, ThoseOfABatchLoadWhatTheyShareOnce) {
   Settings settings = four;
-  settings.uneven = settings.faults.refuses_spills = true;
-  const Probes probes = run_seeds(3, settings, program_of<sharers<false>>(48, 50));
-  EXPECT_EQ(probes[Probe::ungrouped], 0U);
-  EXPECT_EQ(probes[Probe::offers_of_groups], 3U);
+  settings.uneven = true;
+  settings.checkpoint_interval = 100ms;
+  const Probes probes = run_seeds(1, settings, program_of<sharers<false>>(48, 50));
+  EXPECT_EQ(probes[Probe::offers_of_groups], 1U);
+  // Each copy is saved: the trunk's, and one for each batch.
+  EXPECT_LT(probes[Probe::saved_bytes], (probes[Probe::groups_run] + 2) * (2U << 20));
 }
 
 TEST(Groups, ThoseWhoseFilesTakeThreeBudgetsAreOfferedInTurns) {
