@@ -88,7 +88,7 @@ class Checker:
             self.check_identity(story)
             self.check_reads(story)
             self.check_stalls(story)
-            if story.job.kind == "talk":
+            if story.job.kind in ("talk", "medley"):
                 self.check_mail(story)
             if story.ends():
                 self.check_end(story)
@@ -187,23 +187,26 @@ class Checker:
         for fetched in story.events["result"]:
             right = fetched["files"] == jobs.result_files(story.job) | jobs.emitted_files(story.job)
             self.require("G5.fetch", right, f"`troth result` of {story} gave other files")
-        places = self.synced_places(story, first["at"])
-        self.require("G5.synced", len(places) >= 2, f"{story} was done when synced only in {sorted(places)}")
+        for syncs in [self.result_syncs(story), *(self.syncs_of({name}) for name in first.get("segments", []))]:
+            places = self.synced_places(story, syncs, first["at"])
+            self.require("G5.synced", len(places) >= 2, f"{story} was done when synced only in {sorted(places)}")
 
     def fewest_machines(self, since: float, until: float) -> int:
         before = [machines for at, machines in self.sizes if at <= since]
         return int(min([before[-1], *(machines for at, machines in self.sizes if since < at <= until)]))
 
     def result_syncs(self, story: Story) -> list[Json]:
-        names = {PurePath(path).name for end in story.ends() for path in end["copies"]}
+        return self.syncs_of({PurePath(path).name for end in story.ends() for path in end["copies"]})
+
+    def syncs_of(self, names: set[str]) -> list[Json]:
         return [sync for sync in self.events["file synced"] if any(name in sync["path"] for name in names)]
 
-    def synced_places(self, story: Story, until: float) -> set[str]:
-        """Where the result's file and then its folder had been synced by then."""
+    def synced_places(self, story: Story, syncs: list[Json], until: float) -> set[str]:
+        """Where the file and then its folder had been synced by then."""
         machines = self.fewest_machines(story.sent["at"], until)
         return {
             str(place(file["path"], machines))
-            for file in self.result_syncs(story)
+            for file in syncs
             for folder in self.events["folder synced"]
             if file["when"] <= folder["when"] <= until and file["path"].startswith(folder["path"] + "/")
         }
@@ -226,7 +229,10 @@ class Checker:
             self.require("G2.ends", seen["state"] in ENDED, f"{story} never ended: {seen['remarks']}")
             if seen["state"] == "done":
                 places = {place(path, self.sizes[-1][1]) for path in seen["copies"]}
-                whole = all(copy == jobs.result_files(story.job) for copy in seen["copies"].values())
+                in_head = jobs.result_files(story.job)
+                if any(end.get("segments") for end in story.ends()):  # the heads then only say where the bytes are
+                    in_head = next(iter(seen["copies"].values()), None) or {}
+                whole = all(copy == in_head for copy in seen["copies"].values())
                 self.require("G7.two-copies", len(places) >= 2 and whole, f"{story} has {seen['copies']}")
                 self.require(
                     "G7.kept", bool(story.events["result"]), f"the result of {story} cannot be fetched"

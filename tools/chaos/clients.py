@@ -116,9 +116,13 @@ class Client:
                         announced=re.findall(r"^wrote .*/(.*)$", answer.stderr, re.MULTILINE))
         return bool(state)
 
-    def talk(self, job: Job, rng: random.Random) -> None:
-        """Submits a job and sends all its messages, some twice or with other bytes too. Meanwhile it fetches files."""
+    def talk(self, rng: random.Random) -> None:
+        job = jobs.talk_job(rng)
         name = self.submit(job, "--timeout=8", f"--machines=1:{rng.randint(1, 2 * len(self.cluster.machines))}")
+        self.converse(job, name, rng)
+
+    def converse(self, job: Job, name: str, rng: random.Random) -> None:
+        """Sends a job all its messages, some twice or with other bytes too. Meanwhile it fetches files."""
         for round_ in range(job.rounds):
             if rng.random() < 0.3:
                 self.send(job, name, round_, seconds=rng.random() * 0.1)
@@ -146,6 +150,18 @@ class Client:
 
     def resume(self, name: str) -> None:
         self.cluster.troth("resume", name, via=self.via, seconds=8)
+
+    def see_through(self, name: str) -> Json:
+        """As wait(), for a job that a fault may have left held."""
+        report: Json = {}
+
+        def has_ended() -> bool:
+            self.resume(name)
+            report.update(self.wait(name, 3))
+            return bool(report)
+
+        eventually(has_ended)
+        return report
 
     def read_log(self, report: Json) -> list[list[int]]:
         """Every read that a graph job has logged, repeats included."""
@@ -202,7 +218,7 @@ class Client:
 @contextlib.contextmanager
 def load(
     cluster: Cluster, seed: int, clients: int = 3, draw: Callable[[random.Random], Job] = jobs.random_job,
-    talkers: int = 1,
+    talkers: int = 1, talk: Callable[[Client, random.Random], None] = Client.talk,
 ) -> Iterator[None]:
     """Keeps clients running random jobs, others talking to theirs, and one asking for the status."""
     stopping = threading.Event()
@@ -214,7 +230,7 @@ def load(
             if index == 0:
                 cluster.status(via)
             elif index > clients:
-                Client(cluster).talk(jobs.talk_job(rng), rng)
+                talk(Client(cluster), rng)
             else:
                 Client(cluster, via).run_somehow(draw(rng), rng, stopping)
 

@@ -1,7 +1,6 @@
 """A cluster of stand-in machines, started and restarted as docs/operations.md tells an operator to."""
 
 import contextlib
-import filecmp
 import json
 import os
 import subprocess
@@ -150,6 +149,7 @@ class Cluster:
             except subprocess.TimeoutExpired:
                 client.kill()
                 out, errors = client.communicate()
+        self.record.add("request", verb=verb, code=client.returncode)
         return subprocess.CompletedProcess(command, client.returncode, out, errors)
 
     def note_report(self, report: Json, asked: float, current: bool) -> None:
@@ -161,6 +161,9 @@ class Cluster:
             current=current,
             leaked=report.get("leaked_promises"),
             copies=[copy["path"] for copy in report.get("result_copies", [])],
+            segments=[segment["hash"] for segment in report.get("result_segments", [])],
+            evicted_bytes=report.get("evicted_bytes"),
+            groups=report.get("groups"),
             remarks=remarks(report),
             history=report.get("history") if report["state"] not in ("queued", "running", "held") else None,
             **{key: report.get(key) for key in ("id", "state", "error", "result", "attempts", "checkpoints")},
@@ -196,25 +199,32 @@ class Cluster:
         up = [machine["name"] for machine in status["machines"] if machine["state"] == "up"]
         if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < min(len(up), 3):
             return f"only {up} are up, with the catalog on {status['catalog']['holders']}"
-        for job in status["jobs"]:
+        # A job that ends meanwhile drops its inputs, so those are read before the results, which may be large.
+        for job in sorted(status["jobs"], key=lambda job: job["state"] == "done"):
             if not job.get("mail_is_safe", True):
                 return f"a message or emitted file of job {job['id']} lacks a copy"
-            key = {"done": "result_copies", "queued": "input_copies", "running": "input_copies"}.get(
-                job["state"]
-            )
+            if (segments := self._segment_copies(job)) and not self._are_doubled(segments, 2):
+                return f"a segment of job {job['id']} lacks a copy: {job['result_segments']}"
+            key = {"done": "result_copies", "failed": "", "cancelled": ""}.get(job["state"], "input_copies")
             if key and not self._are_doubled(job[key], 1 if key == "input_copies" and len(up) == 1 else 2):
                 return f"job {job['id']} is {job['state']} with missing or unequal {key}: {job[key]}"
         return ""
+
+    def _segment_copies(self, job: Json) -> list[Json]:
+        return [
+            {"path": self.named(name).folder / f"kept/node0/{job['id']}.{segment['hash']}"}
+            for segment in job.get("result_segments", [])
+            for name in segment["machines"]
+        ]
 
     @staticmethod
     def _are_doubled(copies: list[Json], wanted: int) -> bool:
         by_name = defaultdict(list)
         for copy in copies:
             by_name[Path(copy["path"]).name].append(copy["path"])
-        filecmp.clear_cache()
         with contextlib.suppress(OSError):
             return bool(by_name) and all(
-                len(paths) >= wanted and all(filecmp.cmp(paths[0], path, shallow=False) for path in paths)
+                len(paths) >= wanted and are_equal(paths)
                 for paths in by_name.values()
             )
         return False
@@ -223,6 +233,11 @@ class Cluster:
         settled = eventually(lambda: not self.unsettled())
         if not self.record.expect(promise, settled, "" if settled else self.unsettled()):
             raise Stuck
+
+
+def are_equal(paths: list[str]) -> bool:
+    first, *others = (Path(path).read_bytes() for path in paths)
+    return all(other == first for other in others)
 
 
 def remarks(report: Json) -> str:

@@ -180,6 +180,13 @@ class Faults:
             for copy in [copy for copy in job["result_copies"] if copy["machine"] == machine.name][:1]:
                 damage(Path(copy["path"]), rng)
 
+    def corrupt_kept_files(self, machine: Machine) -> None:
+        """Damages its programs, inputs, messages, emitted files, results and segments."""
+        rng = random.Random(self.rng.random())
+        for path in machine.files("kept"):
+            with contextlib.suppress(OSError):  # a program that is running cannot be written
+                damage(path, rng)
+
     def _filter(self, machine: Machine, *rules: str) -> None:
         self.cluster.disturbed.add(machine)
         machine.filter_arrivals(*rules)

@@ -5,9 +5,15 @@ import hashlib
 import itertools
 import random
 import struct
+import zlib
+from array import array
 from dataclasses import dataclass
 
 MASK = 2**64 - 1
+TILE_WORDS = 1 << 17
+TILE_PERIOD = 509
+INPUT_PART_BYTES = 700001
+BROODS = 3
 PROGRAM_CONSTANT = b"a constant of the chaos job"
 
 # What the error of each kind of failing job must name.
@@ -32,6 +38,7 @@ class Job:
     input_bytes: int = 0
     hlu_options: str = "--profile tiny"
     gate: str = ""  # a graph job, or one of hermits, cannot end while this file exists
+    source_sum: int | None = None  # the sum_of_parts() of a medley's input, if that is another job's file
 
     def input_name(self) -> str:
         return f"input-{self.seed}"
@@ -174,6 +181,44 @@ def talk(job: Job) -> int:
     return talk_states(job)[-1]
 
 
+def sum_of_parts(data: bytes) -> int:
+    parts = (data[offset : offset + INPUT_PART_BYTES] for offset in range(0, len(data), INPUT_PART_BYTES))
+    return functools.reduce(mix, map(zlib.adler32, parts), 0)
+
+
+@dataclass(frozen=True)
+class Medley:
+    heard: list[int]  # the state after each message
+    tiles: list[int]  # the first word of each mebibyte of its file
+    result: int
+
+
+def first_words(value: int, tiles: int) -> list[int]:
+    return [mix(value, index) >> 1 for index in range(tiles)]
+
+
+@functools.cache
+def medley(job: Job) -> Medley:
+    state = sum_of_parts(job.input_data()) if job.source_sum is None else job.source_sum
+    tiles, heard = first_words(state, job.width), []
+    for round_ in range(job.rounds):
+        state = mix(state, mix(job.seed, round_))
+        heard.append(state)
+        tiles[state % job.width] = state >> 1
+        trials = (mix(job.seed, mix(state, index) % 16) for index in range(8))
+        seen = [next((trial for trial in trials if trial % 3 == 0), 0)]
+        for column in range(BROODS):
+            own = first_words(mix(state, column), job.width // 2 if column == round_ else 1)
+            seen.append(functools.reduce(mix, own * 2, state))
+        state = functools.reduce(mix, seen, state)
+    return Medley(heard, tiles, functools.reduce(mix, tiles, state))
+
+
+def medley_file(job: Job) -> bytes:
+    runs = (array("Q", range(first, first + TILE_PERIOD)) for first in medley(job).tiles)
+    return b"".join((run * (TILE_WORDS // TILE_PERIOD + 1))[:TILE_WORDS] for run in runs)
+
+
 EVALUATIONS = {"saga": saga, "hoard": hoard, "sharers": sharers, "in-place": in_place, "scan": scan, "talk": talk}
 
 
@@ -182,6 +227,8 @@ def digest(job: Job) -> int:
     """The result of a job that gives one number."""
     if job.kind in EVALUATIONS:
         return EVALUATIONS[job.kind](job)
+    if job.kind == "medley":
+        return medley(job).result
     if job.kind == "tree":
         first, end = job.seed, job.seed + (job.rounds << job.width)
         return ((end * (end - 1) // 2) ** 2 - (first * (first - 1) // 2) ** 2) & MASK
@@ -199,6 +246,8 @@ def result_files(job: Job) -> dict[str, str]:
     """The fingerprint of each file in the job's result."""
     if job.kind == "scan":
         return {"payload": fingerprint(job.input_data())}
+    if job.kind == "medley":
+        return {"payload": fingerprint(medley_file(job))}
     if job.kind != "graph":
         return {}
     return {"payload": fingerprint(payload(digest(job)))}
@@ -216,9 +265,11 @@ def message(job: Job, round_: int) -> bytes:
 @functools.cache
 def emitted_files(job: Job) -> dict[str, str]:
     """The fingerprint of each file that the job emits."""
-    states = enumerate(talk_states(job) if job.kind == "talk" else [])
+    states, width = (talk_states(job) if job.kind == "talk" else []), job.width
+    if job.kind == "medley":
+        states, width = medley(job).heard, BROODS
     return {f"told-{round_}-{column}": fingerprint(payload(mix(state, column)))
-            for round_, state in states for column in range(job.width)}
+            for round_, state in enumerate(states) for column in range(width)}
 
 
 def parse_reads(log: str) -> list[list[int]]:

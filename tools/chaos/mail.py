@@ -16,7 +16,7 @@ def wrong_messages(sends: list[Json]) -> Iterator[str]:
 
 
 def wrong_files(job: Job, fetches: list[Json]) -> Iterator[str]:
-    right = jobs.emitted_files(job)
+    right = jobs.emitted_files(job) | jobs.result_files(job)
     for fetch in fetches:
         yield from (f"{name} has other bytes" for name, found in fetch["files"].items() if right.get(name) != found)
         if len(set(fetch["announced"])) != len(fetch["announced"]):

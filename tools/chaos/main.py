@@ -47,6 +47,17 @@ def print_violations(verdict: Verdict) -> None:
         print(f"  {promise}: {detail[:600]}")
 
 
+def features(events: list[record.Json]) -> Counter[str]:
+    """How many drains there were, and how many jobs did each thing that no client can ask for."""
+    used = Counter(drains=sum(event["kind"] == "notice" for event in events))
+    for end in {event["job"]: event for event in events if event.get("history")}.values():
+        used["evicted"] += bool(end["evicted_bytes"])
+        used["had groups"] += bool(end["groups"])
+        used["had segments"] += bool(end["segments"])
+        used["gave way"] += any("gives way" in (attempt["ended_because"] or "") for attempt in end["history"])
+    return used
+
+
 class Campaign:
     def __init__(self, build: Path, out: Path, isolated: bool, keep: bool) -> None:
         self.build, self.out, self.isolated, self.keep = build, out, isolated, keep
@@ -89,6 +100,8 @@ class Campaign:
                 "jobs": accepted,
                 "restarted": restarted,
                 "faults": faults,
+                "requests": Counter(event["verb"] for event in events if event["kind"] == "request"),
+                "features": features(events),
                 "checks": verdict.checks,
                 "steps": verdict.steps,
                 "kept_steps": verdict.kept_steps,

@@ -7,6 +7,7 @@ import group_scenarios
 import hermit_scenarios
 import mail_scenarios
 import majority_scenarios
+import medley_scenarios
 import mixed_scenarios
 import passing_scenarios
 import recovery_scenarios
@@ -27,6 +28,7 @@ MODULES = (
     passing_scenarios,
     giving_way_scenarios,
     mail_scenarios,
+    medley_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario

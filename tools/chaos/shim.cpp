@@ -1,8 +1,10 @@
-// Preloaded into each keeper under test. It does three things that cannot be done from outside a process:
+// Preloaded into each keeper under test. It does four things that cannot be done from outside a process:
 //   - appends every completed fsync under a "kept" folder to the file CHAOS_SYNC_LOG;
 //   - kills the keeper just before or just after such an fsync, once, if CHAOS_TRAP.before or .after exists;
-//   - shifts the wall clock by CHAOS_CLOCK_SKEW seconds.
+//   - shifts the wall clock by CHAOS_CLOCK_SKEW seconds;
+//   - logs where a keeper crashes, in offsets that addr2line takes.
 #include <dlfcn.h>
+#include <execinfo.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -14,6 +16,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <string>
+#include <string_view>
 
 namespace {
 
@@ -54,6 +57,22 @@ int watched_sync(long call, int descriptor) {
     if (fstat(descriptor, &facts) == 0 && S_ISDIR(facts.st_mode)) spring_trap(".after");
   }
   return 0;
+}
+
+void log_crash(int number) {
+  std::array<void*, 64> frames{};
+  backtrace_symbols_fd(frames.data(), backtrace(frames.data(), frames.size()), STDERR_FILENO);
+  kill(getpid(), number);
+}
+
+[[gnu::constructor]] void watch_for_crashes() {
+  if (std::string_view(program_invocation_short_name) != "troth") return;
+  void* frame = nullptr;
+  backtrace(&frame, 1);  // its first call loads a library, which a handler cannot
+  struct sigaction action {};
+  action.sa_handler = log_crash;
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  for (const int number : {SIGSEGV, SIGBUS, SIGABRT}) sigaction(number, &action, nullptr);
 }
 
 }  // namespace

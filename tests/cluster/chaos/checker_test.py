@@ -200,6 +200,13 @@ class CheckerTest(unittest.TestCase):
         self.find("folder synced")[1]["when"] = 7
         self.assert_broken("G5.synced")
 
+    def test_done_before_a_segment_has_two_copies(self):
+        self.change("report", segments=["segment"])
+        for folder in FOLDERS:
+            self.assert_broken("G5.synced")
+            self.events.append({"kind": "file synced", "when": 4, "path": f"{folder}/7.segment"})
+        self.assert_broken()
+
     def test_both_syncs_on_one_machine(self):
         for event in self.find("file synced") + self.find("folder synced"):
             event["path"] = event["path"].replace("/m1/kept/node0", "/m0/kept/node1")

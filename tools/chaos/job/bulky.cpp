@@ -39,10 +39,6 @@ Word release(const Holder& holder, const Payload& lasting) {
   return mix(mix(holder.tag, read_payload(holder.table)), read_payload(lasting));
 }
 
-Word fold(Word state, const std::vector<Word>& words) {
-  return std::accumulate(words.begin(), words.end(), state, mix);
-}
-
 // Refills one buffer between sends, so each reader must get the buffer as it was then.
 future<Word> reuse_scratch(Word state) {
   Payload scratch(1024);

@@ -3,9 +3,11 @@
 
 #include <chrono>
 #include <cstdint>
+#include <numeric>
 #include <string>
 #include <thread>
 #include <troth/troth.hpp>
+#include <vector>
 
 namespace chaos {
 
@@ -28,6 +30,10 @@ inline troth::hints somewhere(Word choice) {
 troth::buffer<Word> make_payload(Word first, Word words);
 // The first word of an intact payload, and something else of a damaged one.
 Word read_payload(const troth::buffer<Word>& payload);
+
+inline Word fold(Word state, const std::vector<Word>& words) {
+  return std::accumulate(words.begin(), words.end(), state, mix);
+}
 
 struct Shape {
   Word seed;
@@ -65,6 +71,11 @@ troth::task<troth::report> in_place(Shape shape);
 troth::task<troth::report> scan(Shape shape, std::string input);
 // Answers each of `rounds` messages with `width` emitted files, from groups if the seed is even.
 troth::future<troth::report> talk(Shape shape);
+// A round's message, and the task that emits one of its files.
+troth::future<troth::buffer<Word>> listen(Word round);
+troth::future<void> tell(Shape shape, Word round, Word column, Word state);
+// Makes `width` MiB from `input`, keeps them while it talks for `rounds`, and returns them as a file.
+troth::future<troth::report> medley(Shape shape, const std::string& input);
 
 // These must fail, after `rounds` naps.
 troth::task<troth::report> crash(Shape shape);

@@ -27,6 +27,7 @@ troth::future<troth::report> root(const std::vector<std::string>& args) {
   if (kind == "in-place") return troth::spawn<chaos::in_place>(shape);
   if (kind == "scan") return troth::spawn<chaos::scan>(shape, word(5));
   if (kind == "talk") return troth::spawn<chaos::talk>(shape);
+  if (kind == "medley") return troth::spawn<chaos::medley>(shape, word(5));
   if (kind == "crash") return troth::spawn<chaos::crash>(shape);
   if (kind == "diverge") return troth::spawn<chaos::replays_differently>(shape);
   if (kind == "twice") return troth::spawn<chaos::set_twice>(shape);

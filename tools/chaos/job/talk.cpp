@@ -3,9 +3,10 @@
 #include "jobs.hpp"
 
 namespace chaos {
-namespace {
 
-std::string said(Word round) { return "say-" + std::to_string(round); }
+troth::future<troth::buffer<Word>> listen(Word round) {
+  return troth::receive<Word>("say-" + std::to_string(round));
+}
 
 troth::future<void> tell(Shape shape, Word round, Word column, Word state) {
   nap(shape.nap_ms);
@@ -13,6 +14,8 @@ troth::future<void> tell(Shape shape, Word round, Word column, Word state) {
   return troth::emit("told-" + std::to_string(round) + "-" + std::to_string(column),
                      make_payload(first, 1 + first % 32768));
 }
+
+namespace {
 
 troth::future<troth::report> hear(Shape shape, Word round, Word state, const troth::buffer<Word>& message) {
   state = mix(state, read_payload(message));
@@ -22,13 +25,13 @@ troth::future<troth::report> hear(Shape shape, Word round, Word state, const tro
                        state);
   }
   if (++round == shape.rounds) return troth::ready(troth::report{std::to_string(state), {}});
-  return troth::spawn<hear>(somewhere(state), shape, round, state, troth::receive<Word>(said(round)));
+  return troth::spawn<hear>(somewhere(state), shape, round, state, listen(round));
 }
 
 }  // namespace
 
 troth::future<troth::report> talk(Shape shape) {
-  return troth::spawn<hear>(shape, Word{0}, shape.seed, troth::receive<Word>(said(0)));
+  return troth::spawn<hear>(shape, Word{0}, shape.seed, listen(0));
 }
 
 }  // namespace chaos
