@@ -202,7 +202,7 @@ def play_down_and_up(stage: Stage) -> None:
     stage.finish(name)
 
 
-@scenario(3, nodes=1, workers=1, disk_gib=16)
+@scenario(3, nodes=1, workers=1, disk_gib=8)  # histories and their copies may take half of it
 def play_driver(stage: Stage) -> None:
     """One coroutine awaits 4 MiB a round for 3,000 rounds, 12 GiB in all, and its node is killed."""
     name = stage.client.submit(stage.job("driver", 3000, width=1 << 19, nap_ms=2), checkpoint_ms=0)

@@ -62,7 +62,7 @@ def await_lanes(stage: Stage) -> None:
     stage.expect("run.complete", opened, "no second lane was opened")
 
 
-@scenario(2, 3, 4, needs_root=True, transport="shm")
+@scenario(2, 3, 4, needs_root=True, transport="shm", workers=2)  # one worker never opens a second lane
 def play_lanes(stage: Stage) -> None:
     """Machines 2 ms apart have one lane after another reset. Then a lane stays silent."""
     move_apart(stage.machines, 2)
