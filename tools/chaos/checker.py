@@ -231,7 +231,7 @@ class Checker:
                 places = {place(path, self.sizes[-1][1]) for path in seen["copies"]}
                 in_head = jobs.result_files(story.job)
                 if any(end.get("segments") for end in story.ends()):  # the heads then only say where the bytes are
-                    in_head = next(iter(seen["copies"].values()), None) or {}
+                    in_head = [*seen["copies"].values(), {}][0] or {}
                 whole = all(copy == in_head for copy in seen["copies"].values())
                 self.require("G7.two-copies", len(places) >= 2 and whole, f"{story} has {seen['copies']}")
                 self.require(

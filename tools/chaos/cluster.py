@@ -200,7 +200,7 @@ class Cluster:
         if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < min(len(up), 3):
             return f"only {up} are up, with the catalog on {status['catalog']['holders']}"
         # A job that ends meanwhile drops its inputs, so those are read before the results, which may be large.
-        for job in sorted(status["jobs"], key=lambda job: job["state"] == "done"):
+        for job in sorted(status["jobs"], key=lambda job: bool(job["state"] == "done")):
             if not job.get("mail_is_safe", True):
                 return f"a message or emitted file of job {job['id']} lacks a copy"
             if (segments := self._segment_copies(job)) and not self._are_doubled(segments, 2):
