@@ -13,26 +13,50 @@ fs::path noted_origin(const Submission& submission, const char* key) {
   return launch::decode_name(submission.origins.value(key, Json("")));
 }
 
+Blob identify_pin(const fs::path& file) {
+  Checksum checksum;
+  checksum.add(pin_of(file));
+  return checksum.blob();
+}
+
+bool has_moved_to(const fs::path& file, const std::multimap<std::string, fs::path>& inputs,
+                  Blob (&blob_of)(const fs::path&)) {
+  const auto [first, end] = inputs.equal_range(blob_of(file).hash);
+  return std::any_of(first, end, [&](const auto& input) {
+    std::error_code absent;
+    return !fs::is_regular_file(input.second, absent) || blob_of(input.second).hash != input.first;
+  });
+}
+
 }  // namespace
 
 JobInputs::JobInputs(const Json& list) {
   for (const Json& input : list) {
-    struct stat status {};
-    if (::stat(launch::decode_name(input.at("path")).c_str(), &status) == 0) {
+    const fs::path path = launch::decode_name(input.at("path"));
+    if (struct stat status{}; ::stat(path.c_str(), &status) == 0)
       present_.emplace(status.st_dev, status.st_ino);
-    } else if (const Blob blob = input.at("blob"); blob.bytes != 0) {
-      moved_[blob.bytes].insert(blob.hash);
-    }
+    const Blob blob = input.at("blob");
+    (input.value("shared", false) ? shared_ : by_size_[blob.bytes]).emplace(blob.hash, path);
   }
+}
+
+JobInputs JobInputs::unknown() {
+  JobInputs inputs;
+  inputs.are_unknown_ = true;
+  return inputs;
 }
 
 bool JobInputs::contains(const fs::path& file) const {
   struct stat status {};
   if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
-  if (present_.contains({status.st_dev, status.st_ino})) return true;
-  const auto alike = moved_.find(static_cast<std::uint64_t>(status.st_size));
-  return alike != moved_.end() && alike->second.contains(identify(file).hash);
+  if (are_unknown_ || present_.contains({status.st_dev, status.st_ino})) return true;
+  if (status.st_size == 0) return false;
+  const auto alike = by_size_.find(static_cast<std::uint64_t>(status.st_size));
+  return (alike != by_size_.end() && has_moved_to(file, alike->second, identify)) ||
+         (!shared_.empty() && has_moved_to(file, shared_, identify_pin));
 }
+
+std::string pin_of(const fs::path& file) { return to_text(survey(file).checksums); }
 
 bool has_content(const fs::path& file, const Blob& blob) {
   return fs::file_size(file) == blob.bytes && identify(file).hash == blob.hash;
@@ -54,11 +78,14 @@ fs::path origin_of(const Submission& submission, const std::string& name) {
 
 Json list_inputs(const Submission& submission) {
   Json list = Json::array();
-  const auto add = [&](const fs::path& path, const Blob& blob) {
-    if (!path.empty()) list.push_back({{"path", launch::encode_name(path)}, {"blob", blob}});
+  const auto add = [&](const fs::path& path, const Blob& blob, bool is_shared) {
+    if (path.empty()) return;
+    list.push_back({{"path", launch::encode_name(path)}, {"blob", blob}});
+    if (is_shared) list.back()["shared"] = true;
   };
-  add(noted_origin(submission, "program"), submission.program);
-  for (const auto& [name, blob] : submission.inputs) add(origin_of(submission, name), blob);
+  add(noted_origin(submission, "program"), submission.program, false);
+  for (const auto& [name, blob] : submission.inputs)
+    add(origin_of(submission, name), blob, submission.shared_inputs.contains(name));
   return list;
 }
 
