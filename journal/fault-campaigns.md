@@ -68,3 +68,26 @@ After those repairs, two campaigns broke no promise. The [manual](../docs/fault-
 
 One weakness remains at `aabdb49`. `lossy_card:2001` passed twice, but in 86 and 62 s, where three other seeds took 24 to 36 s. In the second run the machine that
 loses 40% of its packets was up again when a new job began. The attempt included it, took 41 s to start, and then ran for under 2 s.
+
+## Every feature at once
+
+No record had chained jobs, segments, shared inputs or `--out`, nor one job that talks, forms groups and evicts. `medley` has them all. These ran at `9e53c13b`, with new seeds, on eight busy cores.
+
+| Runs | Jobs | Requests | Faults | Drains | Holds | Jobs that evicted | Had groups | Gave way | Read another's file |
+|---|---|---|---|---|---|---|---|---|---|
+| 132 | 1,252 | 21,955 | 923 | 34 | 241 | 216 | 234 | 196 | 358 |
+
+No run gave a wrong answer, or lost a job, a message or a file. Six failed.
+
+| Runs | What went wrong | Outcome |
+|---|---|---|
+| `medley:41015` | A keeper died of SIGSEGV, just after two other machines had notice and its attempt restarted. | The cause was not found, and 42 more such faults did not repeat it. The shim now logs a backtrace. |
+| `thin_link:41201` | With the coordinator choked, a new job took 41 s, and may take 30. | A known issue |
+| `lanes:41201` | The seed drew one worker, which never opens a second lane. | The scenario has two. |
+| `driver:41201` | Histories took 6.5 GB of a 16 GiB disk. They may now take half, but the bound was 4 GiB. | The bound stays, on a disk of 8 GiB. |
+| `notice:41201`, `fitful_machine:41201` | The shim was rebuilt while they ran, so Troth rightly refused the new nodes. | Both pass undisturbed. |
+
+At first `medley` seemed to show inputs that were never copied again. The harness took so long to compare large results that the job had ended, and dropped its inputs, before it looked.
+
+A half-done `medium` kept its digest through `tests/cluster/giving_way/every_way.py`, run once on four busy cores. Two figures missed:
+a 33rd machine was in use after 11.1 s, not 10, and `scontrol requeue` repeated at least 83 of 2.5 million tasks, where Slurm's time limit repeated none. That assertion still fails.
