@@ -75,7 +75,8 @@ So narrower strips should be tried again once an operation costs much less than 
 ## Fewer tasks and narrow strips
 
 The target was 8 × 1 within 1.5 times 1 × 8 at 131,072 unknowns. **It is missed.** The ratio fell from 3.4 to about 2.6, as both shapes gained.
-The final code was timed only on a host with a load of 200, which flatters the ratio. In three alternating rounds against e4c967f, 8 × 1 took 5.8, 5.6 and 6.5 s for 9.9, 8.8 and 8.9,
+On 8 cores of a quiet host, in turn, 9e53c13b took 4.81, 4.26 and 4.36 s on 8 × 1, and 2.13, 1.73 and 1.90 on 1 × 8. That is 2.3 to 2.5 times, so the aim of 1.5 is **missed**. Its CPU time alone is twice as much.
+The final code was first timed on a host with a load of 200, which flatters the ratio. In three alternating rounds against e4c967f, 8 × 1 took 5.8, 5.6 and 6.5 s for 9.9, 8.8 and 8.9,
 2 × 4 took 5.3, 4.4 and 4.3 for 7.4, 8.0 and 6.1, and 1 × 8 took 4.2, 3.7 and 3.1 for 6.1, 4.2 and 3.8.
 
 **What each change gained.** Median seconds of three runs on a quiet host of 32 threads, with four such jobs side by side, which slows all of them:

@@ -51,10 +51,44 @@ promises slowed from 10 to about 100 µs a wait when the host was loaded, so tha
 million waits and TCP was run again with rounds of 4,096. The runs between threads and over shared memory used the runtime
 from before the budget was rewritten.
 
+## On 1,500 nodes of one host
+
+The aim is three times a plain broadcast of 256 KiB. On a quiet host of 32 cores, 9e53c13b **missed** it. In three turns the plain program took 23, 23 and 20 ms, early readers 102, 97 and 97, and late ones 237, 188 and 235.
+With no checkpoints, early readers took 108, 98 and 110.
+
+**Roofline.** Each core has 47 nodes, so the time is CPU: 21 µs a node is 1 ms. The plain broadcast is then 450 µs a node. The cipher adds 140, at [0.53 ns a byte](transport-encryption.md), and waking a worker for five reads about 50.
+That is 30 ms, or 1.4 times the plain one. Late readers also wait for one thread to spawn 4,500 tasks and send 1,500 packets, at 0.45 and 7.5 µs each, which makes 43 ms, or twice. So the aim is within the hardware's reach.
+
+**Profile.** These are µs of CPU a node during the timed broadcast, from one run each of 375 nodes on 8 cores of a busy host. The window was found from the cipher's samples, to within 50 ms.
+
+| | Fresh pages | TLS | TCP | Sleeps and wakes | Our code | Keepers | The rest | All |
+|---|---|---|---|---|---|---|---|---|
+| 9e53c13b, early readers | 2,280 | 180 | 240 | 220 | 460 | 40 | 370 | 3,790 |
+| With the lull, early | 0 | 230 | 150 | 110 | 200 | 40 | 160 | 890 |
+| With the lull, late | 140 | 230 | 250 | 220 | 420 | 230 | 270 | 1,760 |
+
+We had blamed the cipher. But the largest cost was the prefaulter, which had once been [the cure](latency-across-machines.md#the-same-fault-twice-more). The second value used up half of its lead, so every node started a thread, and many cleared a huge page, while others still waited for a core.
+A count of system calls showed the rest. A node wakes once in the plain program. Here it wakes for the value, for its worker, when that sleeps, and for the timers of its releases and acks, each time with cold caches.
+
+| Three turns, each in shuffled order, ms | Early readers | Late |
+|---|---|---|
+| Plain | 29, 21, 20 | |
+| 9e53c13b | 127, 112, 132 | 223, 310, 274 |
+| No prefaulter | 77, 94, 101 | |
+| **A crowded host prepares memory only once its heap has not grown for 100 ms** | 76, 61, 73 | 200, 192, 168 |
+| And a value goes in two writes and one poll, not three and two | 86, 69, 86 | 158, 136, 171 |
+| That row, and one wakeup for a value, by `SO_RCVLOWAT` | 70, 58, 77 | 215, 217, 146 |
+| Or that row, and the progress thread looks in on a busy worker every 30 ms | 104, 58, 75 | |
+| And its timers wait for 45 ms | 67, 61, 61 | 137, 107, 142 |
+| Two writes and one poll again, for a value of 1 KiB | 30, 20, 26 | 100, 105, 80 |
+
+The lull is kept. It moves the clearing out of the burst, and saves none of it. A heap that keeps growing takes its own faults, which with no spare core is the same CPU. A host with a core for each worker is unchanged.
+The others are in [the trials' patch](../experiments/eight-machines/README.md). Two of them gained for one kind of reader and lost for the other. Later timers gained for both, but they delay every patient message and release, for the sake of a shape that only tests use.
+The last row shows that about 75 ms of the late readers' time is their tasks, and not the value.
+
 ## On 1,500 simulated machines
 
-On one host, 1,500 nodes share 32 cores, and the cipher alone [costs as much as](scale-and-segments/remote-wait.md#a-hot-value-on-1500-nodes-of-one-host) the whole plain broadcast. So the aim of three times is **missed** there, and was not run again.
-`troth-sim hot --workers 2` gives each its own cores. These are one seed each, for 256 KiB and 8,000 readers. The plain broadcast is worked out from the model, as four levels of eight copies with no jitter, and was not run.
+`troth-sim hot --workers 2` gives each node its own cores. These are one seed each, for 256 KiB and 8,000 readers. The plain broadcast is worked out from the model, as four levels of eight copies with no jitter, and was not run.
 
 | Last wake, ms | Plain | Early readers | Late, spawned by a tree | Late, spawned by one loop |
 |---|---|---|---|---|

@@ -93,6 +93,9 @@ These were sized from the profile, and not built. Together they would save about
 | A subscribed value of 50 bytes, and not 96 | 2%, of TLS and copies | A second encoding of a value's shape |
 | A release that rides with the delivery | 4% | See above. |
 
+In three later turns on a quiet host, ec9ac9c4 took 4.17, 3.97 and 4.58 µs, and 4e8ca06 took 9.14, 10.10 and 10.66. In shared memory they took 1.19, 1.16 and 1.29, and 1.89, 1.83 and 2.13.
+A profile of 9e53c13b over TCP on 4 × 2 was as flat as before. Workers were idle for 26% of the time, the clock had 6% of the samples, and no other function over 2.5%.
+
 ## On many workers
 
 On 2 × 16 a wait takes 6.0 to 6.5 µs, with 16 in a packet, and none of the changes above moves that by a tenth. Each worker sends its own packets, and nearly every line that a poll writes is another core's to read.
