@@ -60,6 +60,7 @@ With no checkpoints, early readers took 108, 98 and 110.
 That is 30 ms, or 1.4 times the plain one. Late readers also wait for one thread to spawn 4,500 tasks and send 1,500 packets, at 0.45 and 7.5 µs each, which makes 43 ms, or twice. So the aim is within the hardware's reach.
 
 **Profile.** These are µs of CPU a node during the timed broadcast, from one run each of 375 nodes on 8 cores of a busy host. The window was found from the cipher's samples, to within 50 ms.
+The first run met the heaviest load, which made its window longer and probably its pages dearer, so the rows overstate the gain.
 
 | | Fresh pages | TLS | TCP | Sleeps and wakes | Our code | Keepers | The rest | All |
 |---|---|---|---|---|---|---|---|---|

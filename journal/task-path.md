@@ -119,6 +119,7 @@ of `spawn`'s arguments, which are now taken by reference, and 4% in reading the 
 
 The aim is 0.7 of oneTBB's time, which is 0.58 of 4e8ca06's. It is **missed**: on 1 × 16, nine runs in turn had medians of 178 ns against 171 for 4e8ca06.
 In turn with oneTBB on a quiet host, 9e53c13b took 157, 147 and 167 ns on 8 cores against its 112, 106 and 122, which is 1.4 times. On 16 it took 254, 196 and 192 against 154, 131 and 149.
+On another such host, ec9ac9c4 took 197, 183 and 215 on 16 cores, and 4e8ca06 took 185, 197 and 199.
 
 **Roofline.** Under Callgrind a task is about 1,600 instructions, and the quickest runs take 90 ns, so the core already retires four or five in a cycle. The aim needs about 900.
 oneTBB's task has no name, no encoded arguments, no promise and nothing for a checkpoint.
