@@ -94,5 +94,41 @@ TEST(Due, ChangesNoResultUnderFaults) {
 
 }  // namespace shared_input
 
+// One machine keeps three budgets of values, each read by more machines than it serves in other jobs.
+namespace widely_read {
+
+constexpr std::uint64_t values = 22;
+constexpr std::uint64_t readers = 12;
+
+Block make() { return filled(1100 << 10, 1); }
+
+future<std::uint64_t> read_now(std::uint64_t number, const future<Block>& value) {
+  now_due(static_cast<std::int64_t>(number));
+  return spawn<word_of>({.pinned = true}, value);
+}
+
+task<std::uint64_t> root(Arguments /*arguments*/) {
+  std::vector<future<Block>> kept;
+  std::uint64_t total = 0;
+  for (std::uint64_t number = 1; number <= values; ++number) {
+    kept.push_back(spawn<make>(pinned_to(0)));
+    for (std::uint64_t reader = 1; reader <= readers; ++reader) {
+      const future<std::uint64_t> word = spawn<read_now>(due_at(number, reader), number, kept.back());
+      total += co_await word;
+    }
+  }
+  co_return total;
+}
+
+TEST(Due, AHomeKnowsWhenItsUrgentReadersHaveFinished) {
+  Settings settings = far_apart(20);
+  settings.memory_bytes = 8 << 20;
+  const Probes probes =
+      run_seeds(1, settings, program_of<root>(values * readers, 1 + values * (1 + 2 * readers)));
+  EXPECT_GT(probes[Probe::evicted_bytes], settings.memory_bytes);
+}
+
+}  // namespace widely_read
+
 }  // namespace
 }  // namespace troth::sim

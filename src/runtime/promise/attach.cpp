@@ -32,6 +32,12 @@ void join_home(rma::Chain& chain, const Cell& proxy, const Attach& attach, const
     const auto served = chain.skip_if((ordinal & count_bits) < direct_readers);
     chain.answer({tag_of(Topic::redirect, me.subject)});
     chain.resume(served);
+    // The home takes all beyond its usual number to have been turned away, and would evict under this one.
+    if (direct_readers > Overlay::radix) {
+      const auto counted = chain.skip_if((ordinal & count_bits) < Overlay::radix);
+      chain.fetch_add(window[Field::tree_attaches], 1);
+      chain.resume(counted);
+    }
   }
   if (attach.may_be_dormant) {
     const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(proxy.address);
