@@ -63,7 +63,7 @@ only an earlier build has run: it started jobs and survived faults, but a job of
 |---|---|
 | Real | Virtual machines with AMD EPYC cores that differ in speed by up to 40%. A round trip takes 2 to 4 ms, and traffic uses their cores. One set of machines can be nearly twice as slow as another. |
 | Stand-ins | Up to 1,000 keepers and 2,000 nodes on one 32-core host, at load averages of 100 to 1,000. They show what works and how many bytes move, and their times say little. |
-| Simulated | The real runtime on a [model](../docs/simulator.md) of those virtual machines. It is within 25% on most of the runs that it was compared with, and up to twice too quick on others. |
+| Simulated | The real runtime on a [model](../docs/testing.md#the-simulator) of those virtual machines. It is within 25% on most of the runs that it was compared with, and up to twice too quick on others. |
 | Projected | The same on an assumed network, or arithmetic. No such hardware was measured. |
 
 ![Work done against cores: one system levels off, and many do not](scaling-speed.svg)
@@ -76,7 +76,7 @@ Each pivot needs the one before. `tidewell` has 7,760 s of work, and its longest
 
 | `tidewell` on | Source | Seconds |
 |---|---|---|
-| One machine of 32 cores | [Real](../docs/benchmarks.md) | 268 |
+| One machine of 32 cores | [Real](../docs/performance.md#one-machine) | 268 |
 | 32 machines of 8 cores, whose work is 6,910 s | [Real](../docs/performance.md) | 142 |
 | A slower set as 2,048 nodes, with one machine destroyed | Real | 267, where 32 nodes and no fault took 226 |
 | 128 machines of one core, as 2,048 nodes | Real | Cancelled at 99 s with 6% of its tasks done, so about 1,600 |

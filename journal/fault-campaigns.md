@@ -39,7 +39,7 @@ Twelve runs of programs built with 0.1.0, under the keepers of `8297f94`, broke 
 With the keepers' `fsync` turned into a call that does nothing, `power_loss_when_done` fails, as it must.
 
 With a runtime altered to keep a machine's work whatever it has exchanged, three of four `hermits` runs fail. With one that overlooks only the messages
-that it received, none of 12 does: that fault is left to the [simulator](../docs/simulator.md).
+that it received, none of 12 does: that fault is left to the [simulator](../docs/testing.md#the-simulator).
 
 ## After the change of transport, protocol and checkpoint format
 
@@ -59,7 +59,7 @@ No run gave a wrong read or result, or lost a job. Ten failed, and one more pass
 
 Most new scenarios found nothing. The worst fault came from plain `random` runs, where a job that always crashes met a machine that was away.
 
-After those repairs, two campaigns broke no promise. The [manual](../docs/fault-testing.md#results) has the latest.
+After those repairs, two campaigns broke no promise. The [manual](../docs/testing.md#results) has the latest.
 
 | Commit | Runs | Faults | Jobs | Reads checked |
 |---|---|---|---|---|

@@ -60,7 +60,7 @@ so it starts at 9. At 131,072 unknowns on 4 machines, strips of 512 rows took 12
 ## With the model fitted
 
 The table's model had 0.2 ms of jitter, and came out a third faster than real machines. Round trips measured during a job suggested
-0.75 ms, and with that [six real runs](../docs/simulator.md#the-main-job) are within 24%. In the fitted model, at 65,536 unknowns:
+0.75 ms, and with that [six real runs](../docs/testing.md#simulating-the-main-job) are within 24%. In the fitted model, at 65,536 unknowns:
 
 | Change | Seconds | kB a kernel |
 |---|---|---|

@@ -12,7 +12,7 @@ void add_time(CLI::App& command, const std::string& name, Duration& time, const 
       ->check(CLI::Range(0.0, 1e9));
 }
 
-// Only the first three are fitted to measurements; docs/simulator.md has them.
+// Only the first three are fitted to measurements; docs/testing.md has them.
 void choose_kind(Settings& settings, const std::string& kind) {
   settings.task_overhead = 6us;
   settings.wake_time = 40us;
