@@ -69,7 +69,10 @@ A job on 300 stand-ins never ended, with the old code or the new. The host gives
 
 On 32 cores, 1,000 need about 32,000 threads at a job's start, which is the host's limit. One run got through with 975, and kept them all at work until 4,000 systems were done.
 **The job then hung.** A keeper wrote to its nodes without waiting, and dropped what the socket did not take, which a few hundred results at once can fill. That was found by reading,
-and a test shows the loss. Such messages now wait their turn. A second run on 1,000 ran out of threads, so no job has yet ended on more than 128.
+and a test shows the loss. Such messages now wait their turn. A second run on 1,000 ran out of threads.
+
+On 700 stand-ins and 32 quiet cores, 2,800 systems of 8 s then took 50.5 s, 52.2 with one machine silent every 4 s, 53.2 with the coordinator paused and 56.1 with a tenth paused. Every answer was right.
+The second report counted 2,801 groups as done. A group was counted when it ended, and so twice if its machine was lost before the result was fetched. It is now counted once that is.
 
 ## The questions for 1,000 real machines
 
@@ -81,6 +84,71 @@ Jobs have ended on 128 real machines and on 700 stand-ins. Neither has a dispatc
 4. Do a hot value and one large system still end, with the right answer, and how much later than on 128?
 
 **The 1,000 were refused: no more than 500 were to be had.** That is still beyond 256, so the same questions go to 500 machines, as 1,000 nodes, with 2,000 systems.
+
+## The rehearsal killed a keeper
+
+On 32 machines, 128 systems took 147.4 s, which is 75%, with the right digest. After 20 s one keeper died on an assertion inside `pthread_mutex_lock`, and eleven others logged that their partners had refused copies. Both causes were found by reading.
+
+- So few groups checkpoint every 8 s, and on one core, taking a copy can starve the partner's own group for a second. The plan replaced a starved partner at once, which broke off that very copy.
+  A partner now stays until it has been starved for 5 s, unless the group is moving.
+- A change of partners freed their streams while the copier's thread was waiting on them. It now holds them.
+
+The runs on 128 had hardly made a checkpoint, and stand-ins that share their cores never count as starved. So the smallest cluster found what the larger ones had not. The 32 were not run again.
+
+## The answers on 500
+
+Each is one run, at 9e53c13b with those repairs, in this order. Every digest was right. The machines took 3.67e11 steps a second in all: the slowest 3.3e8, the middle eight tenths 6.6e8 to 8.0e8, and the quickest 9.1e8.
+
+| Job | Seconds | Efficiency | Groups restarted; moved |
+|---|---|---|---|
+| 256 KiB to 8,000 readers, three times | 0.089, 0.073, 0.055 | | |
+| 2,000 × 16,384 | 123.7 | 80.4% | 0; 3 |
+| The same, with 50 machines cut off from 30 s to 60 | 126.1 | 78.8% | 50; 3 |
+| `medium` | 82.7 | 1.9% | |
+| 2,000 × 16,384, with 12 machines destroyed, one every 10 s | 124.7 | 79.7% | 10; 2 |
+| 24,000 × 2,048 on the 487 left, with the coordinator paused from 19 s to 31 | 82.1 | 54% | 1; 0 |
+
+- **Where the first job's time went.** The kernels need 99.4 s. The start took about 3, and a machine was idle for 16 at the end: the queue was empty at 93 s, and half had ended by 107. The other 5 are the runtime and the keepers.
+- **We expected losses to cost more,** since a system that is lost in the last round starts afresh. The last two losses probably struck idle machines. One that struck a busy machine at 115 s would end the job near 142 s, which is 70%.
+- **Only the 64 machines that were struck were given up.** A destroyed one was down 3.0 to 4.1 s after the order to destroy it, which itself took 3.2 to 4.6 s. So the moment of silence is not known. A relay's 14 children were back in 0.3 s.
+  The healed tenth was up within 7.3 s. The paused coordinator was replaced in 4.4 s, and the trunk ran 3.4 s later.
+- **First packets,** which we had feared most, showed nowhere.
+- **Tiny systems are bound by the dispatcher.** Its keeper had 38% of a core that it shared with a group and the trunk, and the machines were idle for 30% of the time. A batch is sized to last 4 s whatever the crew.
+  Batches that grow with the crew are the next thing to try. The shelved patch had 78% with such systems on 1,000, and 0.2.0 had 62 to 66% on 500, so here groups are a loss.
+
+### The first groups ran twice
+
+The last report counted 25,693 groups of 24,000. We blamed the paused coordinator, but the surplus was exactly the count at 13 s. On 34 stand-ins, the dispatcher's folder then showed two bundles for each system, which differed in one bit.
+The placer of a wide trunk marks the tasks of a job that gives priorities, and that of one machine does not. So a root that ran again asked for other groups, and all that had begun were dropped.
+That was 7% of this job's work, and probably under a second of the others. The flag now stays out of a bundle. Real machines have not run that.
+
+### The last round
+
+Nothing was changed for it. These were calculated from the runs on 128.
+
+| Option | Verdict |
+|---|---|
+| Two machines for each of the last systems | Machines come free over a whole round, so a whole round must be wide. That gains 7 s, and a fifth more CPU for its packets would take 6 back. |
+| Set aside systems that are nearly done, so that the last start sooner | About 7 s, for moving a quarter of the machines' systems at once. One failed move costs 25. |
+
+## The other targets, measured again
+
+These ran on a quiet host of 32 cores. [An earlier entry](cost-of-a-loss.md) has one H-LU, long and stuck tasks, and what was not built.
+
+| | Each run | Target |
+|---|---|---|
+| Six systems, with one machine at a tenth of its speed, on six cores | 1.43, 1.42, 1.41 | 1.5 |
+| Ten systems, with a machine killed every 5 s | **2.10, 1.99, 2.03** | 1.3 |
+| The same, silent | **1.93, 2.51, 2.58** | 1.3 |
+| The coordinator's cores, with 2,000 jobs on machines that a script plays | **1.31**, and 1.01 on four cores of a busy host | 1 |
+| A silent machine among those is given up after, s | **3.23, 3.09**, and there 3.14 and 2.85. No other was. | 3 |
+
+- **Ten systems.** The earlier 1.22 and 1.41 were flattered by shared cores, where a machine that waits leaves its core to the others. With a core each the job takes 7.1 s, in one round.
+  A lost system waits 4 s for a new machine and repeats up to 2.5 s, which is 1.9 already. Reaching 1.3 would take spreading that one system over the survivors, whose processes the same target says must not restart.
+- **The coordinator** [had taken 0.84](job-news.md). In a profile, 46% is its look at every running job, which takes about 50 ms and is followed by a rest of 60, and 16% is parsing reports.
+  Looking only at the jobs that have news would remove most of the first. Groups cost it nothing like that: 7% of a core for 500.
+- **Detection** has the same limits from about 420 machines up, but counts the coordinator's own ticks, and we take it that those run late on so busy a loop.
+- With all 32 cores, `stragglers.py` gave 0.96 to 1.02. That means nothing, since the job ended before its fault began.
 
 ## The shelved work on stealing
 
