@@ -120,7 +120,7 @@ Each is one run, at 9e53c13b with those repairs, in this order. Every digest was
 
 The last report counted 25,693 groups of 24,000. We blamed the paused coordinator, but the surplus was exactly the count at 13 s. On 34 stand-ins, the dispatcher's folder then showed two bundles for each system, which differed in one bit.
 The placer of a wide trunk marks the tasks of a job that gives priorities, and that of one machine does not. So a root that ran again asked for other groups, and all that had begun were dropped.
-That was 7% of this job's work, and probably under a second of the others. The flag now stays out of a bundle. Real machines have not run that.
+That was 7% of this job's work, and probably under a second of the others. The flag now stays out of a bundle, and the stand-ins show one for each. Real machines have not run that.
 
 ### The last round
 
@@ -148,6 +148,7 @@ These ran on a quiet host of 32 cores. [An earlier entry](cost-of-a-loss.md) has
 - **The coordinator** [had taken 0.84](job-news.md). In a profile, 46% is its look at every running job, which takes about 50 ms and is followed by a rest of 60, and 16% is parsing reports.
   Looking only at the jobs that have news would remove most of the first. Groups cost it nothing like that: 7% of a core for 500.
 - **Detection** has the same limits from about 420 machines up, but counts the coordinator's own ticks, and we take it that those run late on so busy a loop.
+- `bystander.py 48 4 2 1` gave 76, 132, 149 and 105 jobs on four cores of a busy host. It passes, but the host's load moved the counts more than the faults did.
 - With all 32 cores, `stragglers.py` gave 0.96 to 1.02. That means nothing, since the job ended before its fault began.
 
 ## The shelved work on stealing
