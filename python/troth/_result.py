@@ -46,7 +46,7 @@ class Result:
         return f"<troth.Result of {self.report['id']}: {self.text[:200]!r}>"
 
     def save(self, folder: str | os.PathLike[str]) -> dict[str, Path]:
-        """Writes the files to `folder`, as `troth result --out` does, and returns their paths by name."""
+        """Writes the result's files to `folder`, and returns their paths by name. `Job.emitted` gives the others."""
         answer = self._link.call("result", job=self._job, out=str(Path(folder).absolute()))
         paths = [Path(os.fsdecode(bytes(path))) for path in answer]
         return {path.name: path for path in paths}

@@ -84,6 +84,8 @@ troth::future<Crew> time_trip(Probe probe) {
   return troth::spawn<time_trip>(pinned_to(0), troth::spawn<echo>(pinned_to(1), probe));
 }
 
+// The count is the process's, so it starts again after a restore. A turn may therefore choose only teams and
+// priorities, and never reach an answer.
 std::uint32_t next_turn() {
   static std::atomic<std::uint32_t> turns{0};
   return turns++;
