@@ -54,10 +54,11 @@ class Solver:
         open_solvers[self] = None
         try:
             with self._turn():
-                _, entry_bytes, rows, _, _ = HEAD.unpack(self._answer())
+                _, entry_bytes, rows, max_calls, _ = HEAD.unpack(self._answer())
         except BaseException:
             self._cancel()
             raise
+        self.max_calls: int = max_calls
         self.shape: tuple[int, int] = (rows, rows)
         self.dtype = numpy.dtype("<c16" if entry_bytes == 16 else "<f8")
 
@@ -115,6 +116,8 @@ class Solver:
             return numpy.reshape(real + 1j * imaginary, given.shape)
         entries = columns.astype(self.dtype, casting="same_kind", copy=False).tobytes("F")
         with self._turn():
+            if self._sent + (self._unconfirmed is not None) >= self.max_calls:
+                raise Refused(f"this Solver is at its limit of {self.max_calls} calls; close it and start another")
             self._send(HEAD.pack(verb, self.dtype.itemsize, *columns.shape, 0) + entries)
             answer = self._answer()
         is_refused, _, _, _, error = HEAD.unpack_from(answer)

@@ -91,6 +91,20 @@ class ServiceTest(SolverTest):
             np.testing.assert_array_equal(list(pool.map(lu.solve, np.outer(scales, ones))), np.outer(scales, first))
         self.assertFalse(lu.solve(0 * ones).any())
 
+    def test_a_load_that_underflows_is_refused_and_the_next_is_answered(self):
+        lu = self.own_kernel(self.cluster(), np.arange(150.0).reshape(50, 3), diagonal=1e200)
+        for call in (lu.solve, lu.solve_adjoint):
+            self.assertRaisesRegex(troth.Refused, "cannot hold their ratio", call, np.ones((50, 2)) * [1, 1e-200])
+            np.testing.assert_allclose(call(np.ones(50)), 1e-200, rtol=1e-4)
+
+    def test_a_call_past_the_last_is_refused_and_the_job_ends_well(self):
+        lu = troth.bem.factor(self.cluster(), seafloor=300)
+        self.assertEqual(lu.max_calls, 49_500)
+        lu.max_calls = 1
+        lu.solve(np.ones(300))
+        self.assertRaisesRegex(troth.Refused, "limit of 1 calls", lu.solve, np.ones(300))
+        self.assertIn("solution.npy", lu.close().names())
+
     def test_a_solver_counts_as_open_at_every_step_of_a_call(self):
         lu = troth.bem.factor(self.cluster(), seafloor=300)
         seen = set()

@@ -11,6 +11,8 @@ enum class Verb : std::uint8_t { solve, solve_adjoint, multiply };
 
 inline constexpr const char* past_tolerance =
     "the matrix is singular, not finite, or too ill-conditioned for the tolerance";
+inline constexpr const char* lost_to_underflow =
+    "a right-hand side is so small beside the matrix that a double cannot hold their ratio";
 
 template <Operator Op>
 class GivenOrder {
@@ -40,6 +42,15 @@ class GivenOrder {
            " by " + std::to_string(columns) + ", but there are " + std::to_string(unknowns) + " points";
   }
 
+  static bool underflows(const Op& op, [[maybe_unused]] Verb verb, const Matrix<T>& b, const Range& rows) {
+    if constexpr (requires { op.scale; }) {
+      for (Index j = 0; verb != Verb::multiply && j < b.columns; ++j) {
+        if (op.underflows(rows, b.view().column(j))) return true;
+      }
+    }
+    return false;
+  }
+
  private:
   // What the operator has multiplied the caller's entries by.
   static double scale_of(const Op& op) {
@@ -60,11 +71,9 @@ class GivenOrder {
 
   static Matrix<T> take_rows(const Op& op, const Clusters& clusters, Verb verb, const Matrix<T>& b,
                              Range rows) {
+    if (underflows(op, verb, b, rows)) throw troth::error(lost_to_underflow);
     return Matrix<T>::computed(Precision::full, rows.size(), b.columns, [&](View<T> out) {
       for (Index j = 0; j < out.columns; ++j) {
-        if constexpr (requires { op.scale; }) {
-          if (verb != Verb::multiply) op.check_underflow(rows, b.view().column(j));
-        }
         for (std::uint32_t row = rows.begin; row < rows.end; ++row)
           out(row - rows.begin, j) = entering(op, verb, row, b(clusters.order[row], j));
       }

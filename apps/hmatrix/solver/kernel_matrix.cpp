@@ -73,8 +73,8 @@ KernelMatrix<T> KernelMatrix<T>::ordered(const AnyKernel<T>& kernel, const Numbe
 }
 
 template <class T>
-void KernelMatrix<T>::check_underflow(Range rows, View<const T> loads) const {
-  if (scale >= 1) return;
+bool KernelMatrix<T>::underflows(Range rows, View<const T> loads) const {
+  if (scale >= 1) return false;
   const auto load_of = [&](Index row) { return loads(indices[row], 0); };
   const auto effect = [&](Index row, T load) {
     const double size = size_of_row(*this, row).first;
@@ -86,9 +86,10 @@ void KernelMatrix<T>::check_underflow(Range rows, View<const T> loads) const {
     if (lost != T{}) worst = std::max(worst, effect(row, lost));
   }
   for (Index row = 0; row < loads.rows; ++row) {
-    if (worst == 0 || worst <= effect(row, load_of(row)) * std::numeric_limits<double>::epsilon()) return;
+    if (worst == 0 || worst <= effect(row, load_of(row)) * std::numeric_limits<double>::epsilon())
+      return false;
   }
-  throw troth::error("a right-hand side is so small beside the matrix that a double cannot hold their ratio");
+  return true;
 }
 
 template struct KernelMatrix<double>;

@@ -94,7 +94,7 @@ struct KernelMatrix {
 
   // What scaling takes from `rows` of a right-hand side, which is in the points' order, must be as small as
   // the rounding of the whole. Each load is measured against its own row.
-  void check_underflow(Range rows, View<const T> loads) const;
+  [[nodiscard]] bool underflows(Range rows, View<const T> loads) const;
 };
 
 }  // namespace hmatrix

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstring>
+#include <troth/mail_limits.hpp>
 
 #include "hmatrix/solver/given_order.hpp"
 
@@ -13,7 +14,7 @@ namespace hmatrix {
 template <Operator Op>
 class Service {
  public:
-  // A task of the team that called prove(). It gives the number of requests, once one is empty.
+  // A task of the team that called prove(). It gives the number of requests, once one is empty or too many.
   static troth::future<std::uint32_t> start(const troth::future<Proved<Op>>& proved,
                                             const troth::future<Clusters>& clusters) {
     const Turn first{proved, clusters};
@@ -31,6 +32,8 @@ class Service {
 
   static constexpr std::uint32_t answered = 0;
   static constexpr std::uint32_t refused = 1;
+  // Each takes two letters, and about a thousand are left for the rest of the program.
+  static constexpr std::uint32_t max_calls = (troth::max_letters - 1000) / 2;
 
   struct Head {
     std::uint32_t kind = answered;  // In a request, a Verb.
@@ -56,7 +59,7 @@ class Service {
   static Letter refusal(std::string_view why) { return letter_of({refused}, std::as_bytes(std::span(why))); }
 
   static Letter greet(const Proved<Op>& proved) {
-    return letter_of({.rows = proved.lu.matrix.layout.tree.unknowns}, {});
+    return letter_of({.rows = proved.lu.matrix.layout.tree.unknowns, .columns = max_calls}, {});
   }
 
   // It takes the answer's value, so that an error there fails the job, and leaves no client waiting.
@@ -67,7 +70,7 @@ class Service {
   }
 
   static void take_request(const Turn& turn, Ending ending, const Letter& request) {
-    if (request.empty()) return ending.set_value(turn.number - 1);
+    if (request.empty() || turn.number > max_calls) return ending.set_value(turn.number - 1);
     troth::spawn<reply>(turn, std::move(ending),
                         troth::spawn<carry_out>(turn.proved, turn.clusters, request));
   }
@@ -95,8 +98,13 @@ class Service {
     auto b = Matrix<T>::uninitialized(head.rows, head.columns);
     std::ranges::copy(body, b.bytes.mutable_data());
     if (!is_finite(b)) return refuse("an entry of the array is not finite");
-    return troth::spawn<judge>(proved.tolerance,
-                               troth::spawn<GivenOrder<Op>::start>(proved, clusters, verb, std::move(b)));
+    return troth::spawn<apply>(proved, proved.lu.matrix.op, clusters, verb, std::move(b));
+  }
+
+  static troth::future<Letter> apply(const Proved<Op>& proved, const Op& op,
+                                     const troth::future<Clusters>& clusters, Verb verb, const Matrix<T>& b) {
+    if (GivenOrder<Op>::underflows(op, verb, b, {0, b.rows})) return troth::ready(refusal(lost_to_underflow));
+    return troth::spawn<judge>(proved.tolerance, GivenOrder<Op>::start(proved, clusters, verb, b));
   }
 
   static Letter judge(double tolerance, const Solution<T>& solution) {
