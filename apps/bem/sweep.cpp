@@ -2,22 +2,27 @@
 
 #include <fmt/ranges.h>
 
+#include <troth/mail_limits.hpp>
+
 namespace bem {
 namespace {
 
-// With its header, a larger array would pass the limit of an emitted file, and so fail the job.
-constexpr std::size_t most_emitted_bytes = (std::size_t{1} << 30) - 1024;
-
-bool can_emit(const SolutionShape& shape) {
-  return std::max(shape.cells, shape.receivers) * shape.right_hand_sides * sizeof(Complex) <=
-         most_emitted_bytes;
+troth::future<void> emit_part(const FilePart& part, const std::string& header,
+                              const troth::buffer<char>& values) {
+  troth::buffer<char> file(header.size() + part.bytes);
+  std::ranges::copy(values.span().subspan(part.begin, part.bytes),
+                    std::ranges::copy(header, file.mutable_data()).out);
+  return troth::emit(part.name, troth::ready(std::move(file)));
 }
+
+void once_all_safe(const std::vector<troth::done>& /*parts*/) {}
 
 troth::future<void> emit_array(const std::string& name, const std::string& header,
                                const troth::buffer<char>& values) {
-  troth::buffer<char> file(header.size() + values.size());
-  std::ranges::copy(values, std::ranges::copy(header, file.mutable_data()).out);
-  return troth::emit(name, troth::ready(std::move(file)));
+  std::vector<troth::future<troth::done>> safe;
+  for (const FilePart& part : cut_file(name, header.size(), values.size(), troth::max_letter_bytes))
+    safe.push_back(troth::when_done(emit_part(part, safe.empty() ? header : "", values)));
+  return troth::spawn<once_all_safe>(safe);
 }
 
 Solution once_safe(const Solution& solution, const std::vector<troth::done>& /*files*/) { return solution; }
@@ -35,7 +40,7 @@ troth::future<Solution> deliver(const FrequencyFiles& files, const SolutionShape
   std::vector<troth::future<troth::done>> safe;
   const auto add = [&](const std::string& name, std::size_t rows,
                        const troth::future<troth::buffer<char>>& values) {
-    if (values.valid() && can_emit(shape))
+    if (values.valid())
       safe.push_back(troth::when_done(troth::spawn<emit_array>(name, shape.npy_header(1, rows), values)));
   };
   add(files.solution, shape.cells, solution.densities);
@@ -55,7 +60,7 @@ void check_systems(const SolutionShape& shape, const std::vector<Solution>& solu
     failed.push_back(shape.frequencies[index]);
   }
   if (failed.empty()) return;
-  const bool has_others = failed.size() < solutions.size() && can_emit(shape);
+  const bool has_others = failed.size() < solutions.size();
   throw troth::user_error(fmt::format(
       "{} of {} frequencies failed: {:g} Hz. Each has its cause in a file failed-*.txt{}. The first: {}",
       failed.size(), solutions.size(), fmt::join(failed, ", "),

@@ -48,6 +48,17 @@ std::string npy_header(bool is_complex, std::span<const std::size_t> shape) {
   return header;
 }
 
+std::vector<FilePart> cut_file(const std::string& name, std::size_t header_bytes, std::size_t value_bytes,
+                               std::size_t most_bytes) {
+  const std::size_t step = most_bytes - header_bytes;
+  if (value_bytes <= step) return {{name, 0, value_bytes}};
+  std::vector<FilePart> parts((value_bytes + step - 1) / step);
+  for (std::size_t i = 0; i < parts.size(); ++i)
+    parts[i] = {fmt::format("{}.{}of{}", name, i + 1, parts.size()), i * step, step};
+  parts.back().bytes = value_bytes - parts.back().begin;
+  return parts;
+}
+
 std::string vtu_geometry(const Mesh& mesh) {
   constexpr std::uint8_t vtk_triangle = 5;
   constexpr std::uint8_t vtk_quadrangle = 9;

@@ -14,6 +14,16 @@ namespace bem {
 // of 64.
 std::string npy_header(bool is_complex, std::span<const std::size_t> shape);
 
+struct FilePart {
+  std::string name;
+  std::size_t begin = 0;  // in the values; the first part has the header too
+  std::size_t bytes = 0;
+};
+
+// The whole, if that has up to `most_bytes`. Otherwise NAME.1of2 and so on, which `cat` joins.
+std::vector<FilePart> cut_file(const std::string& name, std::size_t header_bytes, std::size_t value_bytes,
+                               std::size_t most_bytes);
+
 // A VTK unstructured grid is these parts in order:
 //   vtu_geometry, vtu_fields_header, a vtu_field for each field, vtu_footer.
 // The geometry does not depend on the solution, so it can be made while the solver runs.

@@ -913,5 +913,13 @@ TEST(RightHandSides, WrongOnesAreRefused) {
   EXPECT_THAT(refusal(sides, replace_first_copy(header, "<f8", "|O8")), HasSubstr("plain numbers"));
 }
 
+TEST(Output, AFileOverTheLimitIsCutIntoPartsThatJoin) {
+  using testing::ElementsAre;
+  using testing::FieldsAre;
+  EXPECT_THAT(cut_file("a", 2, 8, 10), ElementsAre(FieldsAre("a", 0, 8)));
+  EXPECT_THAT(cut_file("a", 2, 9, 10), ElementsAre(FieldsAre("a.1of2", 0, 8), FieldsAre("a.2of2", 8, 1)));
+  EXPECT_THAT(cut_file("a", 2, 16, 10), ElementsAre(FieldsAre("a.1of2", 0, 8), FieldsAre("a.2of2", 8, 8)));
+}
+
 }  // namespace
 }  // namespace bem
