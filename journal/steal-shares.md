@@ -53,3 +53,4 @@ sends each buffer without moving it, which now costs a copy.
 | The same, and those inside each value that arrives | 3.21 s | 2.96 s | Likewise |
 
 What is left for PageRank is that a stolen task's result lives on its spawner's machine, so every value crosses through that machine twice a round. The cure would be to let the home follow the task.
+Such loops have since been [split at their spawn](loops-that-come-again.md).
