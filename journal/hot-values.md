@@ -84,8 +84,18 @@ A count of system calls showed the rest. A node wakes once in the plain program.
 | Two writes and one poll again, for a value of 1 KiB | 30, 20, 26 | 100, 105, 80 |
 
 The lull is kept. It moves the clearing out of the burst, and saves none of it. A heap that keeps growing takes its own faults, which with no spare core is the same CPU. A host with a core for each worker is unchanged.
-The others are in [the trials' patch](../experiments/eight-machines/README.md). Two of them gained for one kind of reader and lost for the other. Later timers gained for both, but they delay every patient message and release, for the sake of a shape that only tests use.
+The others are in [the trials' patch](../experiments/eight-machines/README.md). Two of them seemed to gain for one kind of reader and lose for the other. Later timers gained for both, but they delay every patient message and release, for the sake of a shape that only tests use.
 The last row shows that about 75 ms of the late readers' time is their tasks, and not the value.
+
+| Three later turns, ms | Early readers | Late | Late, spawned down a tree |
+|---|---|---|---|
+| Plain | 20, 20, 21 | | |
+| 9e53c13b | 117, 98, 107 | 223, 174, 154 | |
+| **With the lull** | 69, 58, 72 | 256, 205, 144 | 104, 81, 91 |
+
+So early readers take 2.9 to 3.4 times the plain broadcast, from 4.9 to 5.8, and late ones 7 to 13 times. Both still **miss** the aim, and the late readers' gain did not repeat.
+The kept code differs from the trial in preparing a node's first room at once. The last column is the trial's, with the benchmark changed to spawn its readers down the overlay's tree.
+That shows what the runtime could gain by sending a loop's tasks that way. It would still take 4 to 5 times as long, so it was not built.
 
 ## On 1,500 simulated machines
 

@@ -22,7 +22,8 @@ The three lines that must cross, and the cell's return to be freed, would take m
 With the ring, a profile on 8 × 2 has 15% in `continue_coroutine`, which waits on a cell and reads its value, 9% in the set, 12% in idle spinning, 5% in the heap's refills, and 4% each in the last release and the ring. No other function has over 6%.
 
 In one later profile, 2.4% of all samples lay on one load, which read the floating-point mode back from two narrower stores, and so waited for every earlier store. `experiments/float-mode-apart.patch` reads them apart.
-On a busy 4 × 2, fifteen runs in turn had a median of 0.76 µs with it and 0.71 without, and both ranged from about 0.4 or 0.5 to 0.9. In the next profiles of both, the samples lay on the cell's compare-and-swap instead. So it was left out.
+On a busy 4 × 2, fifteen runs in turn had a median of 0.76 µs with it and 0.71 without, and both ranged from about 0.4 or 0.5 to 0.9. In the next profiles of both, the samples lay on the cell's compare-and-swap instead.
+On a quiet 8 × 2, nine runs had a median of 1.12 µs (0.93 to 1.19) with it and 1.15 (1.12 to 1.26) without. Over TCP, three took 3.19, 3.43 and 3.31 against 3.32, 3.69 and 3.43. That may be 3%, but the ranges overlap, so it was left out.
 
 It serves a coroutine of priority 0 that is a cell's only waiter, in a job with no trace. Others, and those that find the 128 places full, are queued as before.
 
