@@ -40,3 +40,26 @@ Four pairs on a quiet host, with the same digest each time.
 |---|---|---|
 | `medium`, seconds | 25.10, 24.57, 24.34, 24.22 | 25.29, 24.89, 24.96, 24.89 |
 | `troth-bench empty`, ns a task | 185, 185, 176, 169 | 226, 199, 199, 199 |
+
+## Every cost, at 4e8ca06
+
+Times are against e7665cb, from the runs above. Those marked CPU are single runs on a loaded machine.
+
+| Where | Cost |
+|---|---|
+| `troth-hlu --profile medium` | On one machine 24.9 s against 24.5, over four pairs. On eight stand-ins 2%. |
+| An empty task | 199 ns against 180, over four pairs |
+| `troth::hmatrix`, unless the kernel is `smooth` | `kriging 20000` takes 1.30 s against 0.50, and `kriging 100000` ten times the CPU |
+| `troth-bem`, up to 65,536 unknowns | 0.70 s against 0.40 at that size. At 131,072 its CPU is unchanged. |
+| `troth-bem --method patches` | 47% more CPU at 131,072 unknowns, and 72% more at 524,288 |
+| Availability | With no majority, results can be read only from stopped folders. A job whose matching machines are all down waits for them. |
+| Mixed processors | A program that picks its own kernels uses only one kind of machine |
+| Commands | `submit` takes two more round trips, one more write to the catalog, and four more syncs on each machine that keeps its inputs. Each answer about an ended job takes a read. `forget` reads the copies that would remain, and `jobs --json` and `status --json` fetch every long result. |
+| The catalog | On one machine each write is synced twice. With a site's etcd the coordinator syncs a file after each. |
+| A job's start and end | 5 ms to search a program of 6 MB for kernels. Two more passes over a result, whose copying waits until every machine has checked its program. One more call to each machine that has it. |
+| Checkpoints | Each waits for the disk. Tasks go on meanwhile. |
+| Restores | Records and large blocks are read two or three times, and replays take turns when memory is short |
+| A socket, or a file to both read and write, that is open at `troth::run` | With one worker in each node, the job uses one core of each machine |
+| Loops | A call for each index, so tiny bodies are no longer vectorised across indices |
+| Memory | A sender that gets an eighth of a budget ahead of its receiver waits a round trip. Budgets under 256 MiB have no huge pages. While nothing is freed, held producers [take a little](../docs/memory.md#near-the-limit) of the last quarter of the budget. |
+| Printing after `sync_with_stdio(false)` | A system call for each `<<` |
