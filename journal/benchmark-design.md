@@ -12,7 +12,7 @@ reasoned, and the rejected forms were not built.
 | When does `hot` end? | At the last read, by the host's clock. | Timing until node 0 has heard from everyone adds a gather. That is still used across hosts. |
 
 `empty` divides by every spawn, three for each inner call of fib, because each is a whole task with a result. oneTBB's
-fib spawns one, so equal figures mean that its run is three times shorter. docs/performance.md#one-machine says so.
+fib spawns one, so equal figures mean that its run is three times shorter. docs/performance.md says so.
 
 StarPU's ranks first shared one `STARPU_HOME`, and one of the first two runs aborted while reading a calibration file that
 another rank was writing. Each now has its own.

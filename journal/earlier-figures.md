@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-These were measured on the version in each heading, and not since. The transport and the promise protocol have been replaced after 0.2.0,
+These were measured on the version in each heading, or a little before it. The transport and the promise protocol have been replaced after 0.2.0,
 so do not quote them for the present code. Unless stated, the host was a virtual machine with 32 AMD EPYC cores.
 
 ## The main job on one host, 0.2.0
@@ -301,3 +301,172 @@ On the simulated `virtual` network, which leaves out the start and the end:
 | `tiny --no-hints` | 1.25 | 0.75 | 0.61 | 0.54 | 0.57 |
 | `small` | 12.7 | 7.17 | 4.73 | 3.14 | 2.04 |
 | `small --no-hints` | 12.7 | 7.19 | 5.01 | 3.95 | 3.88 |
+
+## Small benchmarks beside other runtimes, 0.2.0
+
+These are of **version 0.2.0**, whose transport had neither encryption nor one-sided operations, on 16 cores. Each figure is the median of three runs, with the worst in brackets.
+
+| `troth-bench` | Nodes × workers | Troth | Target | oneTBB, 1 × 16 | StarPU-MPI | Bare MPI |
+|---|---|---|---|---|---|---|
+| `empty`, CPU ns | 1 × 16 | 162 (166) | oneTBB's, **missed** | 133 (136) | | |
+| `wait-local`, CPU ns | 1 × 16 | 298 (347) | 300, met by the median | | | |
+| `wait-remote`, CPU ns | 8 × 2 | 1,750 (1,850) | 1,000, **missed** | | | |
+| `wait-remote`, CPU ns | 8 × 2, TCP | 15,000 (16,300) | 3,000, **missed** | | | |
+| `hop`, µs | 8 × 2 | 0.99 (1.02) | 1.6 | | 24 (28) | 0.40 (0.46) |
+| `hop`, µs | 8 × 2, TCP | 16.8 (17.6) | 24 | | 62 (64) | 16.1 (17.7) |
+| `metg`, µs | 8 × 2 | 4.5 (4.5) | 4, **missed** | 6.4 (7.0) | 126 (150) | 1.4 (1.5) |
+| `metg`, µs | 8 × 2, TCP | 39 (42) | 30, **missed** | | 155 (168) | 36 (39) |
+| `tiled-lu`, % | 8 × 2 | 93.7 (89.9) | 95, **missed** | 95.7 (94.7) | 66 (63) | |
+| `tiled-lu`, % | 8 × 2, TCP | 64 (62) | 86, **missed** | | 61 (59) | |
+| `hot`, ms | 8 × 2, TCP | 2.35 (4.66) | 2, **missed** | | 5.6 (6.3) | 0.57 (0.61) |
+
+## The H-LU beside StarPU on one host, 0.2.0
+
+This is for Troth 0.2.0 with checkpoints on, and StarPU 1.4 on MPICH 4.0 over TCP,
+placed as Troth is. The job is `medium`.
+
+| Where | Troth, s | StarPU, s | Troth ÷ StarPU |
+|---|---|---|---|
+| 8 processes of 4 cores on one 32-core host | 32.1, 32.8 | 40.9, the best of four settings | 0.79 |
+
+Three more alternating pairs with a new seed gave 0.76, 0.81 and 0.77.
+The goal of half of StarPU's time is **missed**.
+
+## The main job on one host, e7665cb
+
+At this machine's 1.233 ns a kernel step the [bound](../docs/performance.md) is 22.3 s for `medium` and 243 s for `tidewell`. The runs took turns with those of 0.2.0.
+
+```sh
+build/bin/troth run --machines M --nodes 1 --workers W --json -- build/bin/troth-hlu --profile PROFILE --seed 2
+```
+
+| PROFILE | M × W | Seconds, each run | Median × bound | Target | Seconds of 0.2.0 | Median CPU seconds; of 0.2.0 | Peak memory | Sent over TCP |
+|---|---|---|---|---|---|---|---|---|
+| `tidewell` | 1 × 32 | 274.5, 266.9, 266.7 | 1.10 | 1.05, **missed** | 266.4, one run | 8,483; 8,468 | 25.7 GB | |
+| `medium` | 1 × 32 | 24.5, 24.3, 24.2 | 1.09 | | 24.7, 24.3, 24.0 | 771; 771 | 2.6 GB | |
+| `medium` | 2 × 16 | 27.1, 26.8, 26.4 | 1.20 | 1.12, **missed** | 26.4, 26.0, 25.7 | 834; 809 | 4.5 GB | 5.3 GB |
+| `medium` | 4 × 8 | 29.9, 28.1, 27.6 | 1.26 | 1.12, **missed** | 27.8, 27.0, 26.9 | 872; 837 | 5.9 GB | 11 GB |
+| `medium` | 8 × 4 | 31.1, 30.3, 29.6 | 1.36 | 1.12, **missed** | 29.3, 28.3, 28.2 | 931; 874 | 7.3 GB | 19 GB |
+
+On one machine, workers are idle for 1% of `tidewell`. The rest of the gap is time in tasks, which is 8% more than the bound's work.
+A virtual machine is slow to touch memory for the first time, so the first `tidewell` spent 247 s in the kernel, and the other two 49 s.
+
+On stand-in machines Troth was **3 to 7% slower than its version 0.2.0**, which sent values in the clear. Encryption costs about 3% on 8 × 4.
+Of their 8 to 25 million `remote_operations`, 0.3 to 0.6% are messages. Their peak counts each machine's copies.
+
+## One host, between 4e8ca06 and 0.3.0
+
+Three runs each, in turn, under `troth run`.
+
+| Job | Shape | Then | Commit 4e8ca06 | Target |
+|---|---|---|---|---|
+| `wait-remote`, CPU µs | 8 nodes × 2, TCP | 3.41, 3.46, 3.50 | 10.6, 8.10, 8.45 | 2, **missed** |
+| `wait-remote`, CPU µs | 8 nodes × 2 | 1.51, 1.50, 1.61 | 1.87, 1.52, 2.01 | 0.6, **missed** |
+| `wait-local`, CPU ns | 1 × 16 | 310, 322, 372 | 484, 421, 439 | |
+| `empty`, CPU ns | 1 × 16 | 153, 155, 148 | 151, 139, 162 | |
+| `coroutine`, CPU ns | 1 × 16 | 358, 344, 358 | 379, 337, 389 | |
+| `hop`, µs | 8 nodes × 2, TCP | 14.3, 16.3, 17.3 | 28.0, 22.0, 22.6 | |
+| `stream`, GB/s | 4 nodes × 2, TCP | 5.8, 5.8, 5.7 | 5.0, 5.1, 5.0 | |
+| `stream`, GB/s | 2 nodes × 16, TCP | 10.8, 10.5, 10.6 | 10.4, 9.9, 11.0 | |
+| `medium` with seed 27183, s | 1 × 32 | 24.1, 24.3, 24.3 | 24.3, 24.4, 24.4 | |
+| The same | 8 machines × 4 | 30.2, 30.1, 30.2 | 31.4, 31.3, 31.1 | |
+| `troth-bem --seafloor 131072`, s | 1 × 8 | 1.95, 1.96, 1.97 | 1.96, 1.94, 1.98 | |
+| The same | 8 machines × 1 | 7.15, 7.27, 7.18 | 7.84, 7.70, 7.89 | 1.5 × the row above, **missed** |
+
+## The cost of encryption, e7665cb
+
+These ran at commit e7665cb or earlier, over loopback on an otherwise idle 32-core AMD EPYC virtual machine, with OpenSSL 3.0. Each is the median of three alternating runs, and then their range.
+The comparison is the same code with [no records](../experiments/clear-wire/README.md). CPU is that of both ends.
+
+| Whole jobs, under `troth run` | With TLS | In the clear |
+|---|---|---|
+| `troth-hlu --unknowns 65536`, `--machines 8 --workers 4`, moving 4.2 GB: seconds | 6.18 (6.10 to 6.26) | 5.99 (5.90 to 6.19) |
+| Its CPU seconds | 181 (179 to 182) | 174 (172 to 178) |
+| `troth-bench stream --bytes 32KiB`, 2 × 16 over TCP: GB/s | 7.6 (7.5 to 7.8) | 8.8 (8.4 to 8.9) |
+| `troth-bench wait-remote`, 2 × 4 over TCP: millions of `remote_operations` a second | 6.0 (5.7 to 6.0) | 5.9 (5.7 to 5.9) |
+
+| The transport alone | With TLS | In the clear |
+|---|---|---|
+| `net-rallies --threads 4`: millions of chains a second | 7.3 (6.7 to 7.6) | 6.7 (6.5 to 8.5) |
+| The same with `--lanes 1` | 3.7 (2.9 to 4.3) | 4.0 (3.6 to 4.7) |
+| `--threads 2 --window 64`: CPU µs for a late read, its answer and its release | 2.2 (1.9 to 2.6) | 1.9 (1.9 to 2.1) |
+| `--threads 16 --bytes 32768 --window 16`: GB/s | 12.5 (11.2 to 12.6) | 17.3 (16.3 to 17.5) |
+| The same with `--lanes 1` | 1.8 (1.8 to 1.9) | 3.8 (3.4 to 4.0) |
+| `net-bench`: round trip of 64 bytes in µs, where bare sockets took 9 to 17 | 20 (17 to 21) | 13 (12 to 16) |
+| `net-bench`: CPU ns a byte, for 32 kB | 1.4 (1.4 to 1.6) | 0.9 (0.7 to 0.9) |
+
+## The solver, e7665cb
+
+These are of commit e7665cb or earlier. [Stricter checks](cost-of-correctness.md) have since made `patches` and small systems slower.
+
+The built-in seafloor with 524,288 unknowns at tolerance 1e-4, as a job with fault tolerance on, on a virtual machine with 32
+AMD EPYC processors. Seconds are the median (worst) of three runs of `bench/solver_shapes 524288 "1x32 OPTIONS"`.
+
+| Machines × workers | `hlu` | `patches` |
+|---|---|---|
+| 1 × 32 | 4.8 (4.8) | 3.8 (4.0) |
+| 1 × 16 | 6.4 (6.5) | |
+| 2 × 16 stand-ins | 7.1 (7.4) | |
+| 4 × 8 stand-ins | 9.6 (10.2) | |
+
+So spreading one H-LU gains little or nothing, even on a quick network. On real machines of 8 cores with round trips of 2 to 3 ms, in single runs:
+
+| Unknowns | `hlu`, one machine | `hlu`, given 32 | `patches`, 32 machines |
+|---|---|---|---|
+| 524,288 | 12.5 | 13.6 | 4.8 |
+| 2,097,152 | 67.1, in 19 GB and with a checkpoint | | 9.3 |
+
+The runs with patches were on another set of machines than the rest.
+
+Version 0.2.0, which did not refine its solutions, on one core at 131,072 unknowns, against Debian's hmat-oss 1.8.1 with OpenBLAS (`bench/hmat_oss/compare`). These are CPU
+seconds of single runs, side by side on a loaded machine.
+
+| Solver | Seconds | Residual |
+|---|---|---|
+| `troth-bem` | 14.8 | 7.7e-6 |
+| hmat-oss, leaves of 128, η = 4 | 35.4 | 2.5e-5 |
+| hmat-oss, leaves of 64, η = 4 | 54.0 | 4.5e-5 |
+
+## Resident memory in a budget of 64 MiB, e7665cb
+
+The figures are of `pressure CASE BYTES VALUES` in six of its cases, once each, on a busy 32-core EPYC virtual machine, at commit e7665cb or earlier.
+They include the program's own pages.
+
+| 640 MiB of values, of size | One node of 16 workers | Worst of four nodes over TCP |
+|---|---|---|
+| 1,000 KiB | 58 to 68 MiB | 66 to 77 MiB |
+| 8 MiB | 44 to 52 MiB | 47 to 77 MiB |
+
+The tests allow the budget, 10 MiB for the program and 5 MiB for each peer. One of them gives a task three remote inputs
+of 20 MiB.
+
+A slow consumer reads the values in the order of spawning, backwards, shuffled, through a second stage, through promises
+that live on its own machine, and from a coroutine. Producers are placed or left to be stolen.
+
+Over 100 jobs, each deleted after it ends, two keepers grew from 8.8 to 8.9 MB between them, and the nodes did not grow.
+
+## Programs without hints, e7665cb
+
+On real machines of 8 cores, with round trips of 2 to 3 ms, one run each:
+
+| Job | 1 machine, s | 4 machines, s | Faster by; the target is 2.5 |
+|---|---|---|---|
+| `troth-bench skewed-sort` | 8.93 | 2.99 | 3.0 |
+| `troth-bench islands` | 7.83 | 2.66 | 2.9 |
+| `troth-bench pagerank` | 8.55 | 3.74 | 2.3, **missed** |
+| `troth-bench galaxy` | 8.09 | 4.16 | 1.9, **missed** |
+
+| Job, on 32 such machines | Figure | Target |
+|---|---|---|
+| `troth-hlu --unknowns 131072 --no-hints` | 19.9 s and 25 GB moved, against 12.4 s and 11 GB with hints: 1.6 times | 1.5, **missed** |
+| `troth-bench tree-search --seconds 20` | 70% of the nominal work. Workers were inside tasks 90% of the time. | 90%, **missed** |
+| `troth-bench sweep --task-us 2000 --work 500` | 3.3 s, where the work divided by the cores is 2.1 s | |
+
+On stand-in machines of one quiet host with 32 AMD EPYC cores, the median of three runs:
+
+| Job | Seconds | Compared with |
+|---|---|---|
+| One loop of 100,000 tasks of 100 µs, on 8 × 1 | 1.76 | 1.75, placed by hand |
+| One loop of 16,000 sleeps of 2 ms, on 32 × 1 | 1.43 | 1.41, placed by hand |
+| Families that pass on the futures of 400 values of 16 MiB, on 4 × 2 | 3.49 | 2.98 on 1 × 2 |
+| 200,000 tasks of 10 µs that read one vector of 2 MiB, on 1 × 8 | 0.35 | 0.34 with a buffer |

@@ -76,7 +76,7 @@ Each pivot needs the one before. `tidewell` has 7,760 s of work, and its longest
 
 | `tidewell` on | Source | Seconds |
 |---|---|---|
-| One machine of 32 cores | [Real](../docs/performance.md#one-machine) | 268 |
+| One machine of 32 cores | [Real](earlier-figures.md#the-main-job-on-one-host-020) | 268 |
 | 32 machines of 8 cores, whose work is 6,910 s | [Real](../docs/performance.md) | 142 |
 | A slower set as 2,048 nodes, with one machine destroyed | Real | 267, where 32 nodes and no fault took 226 |
 | 128 machines of one core, as 2,048 nodes | Real | Cancelled at 99 s with 6% of its tasks done, so about 1,600 |

@@ -59,7 +59,18 @@ No run gave a wrong read or result, or lost a job. Ten failed, and one more pass
 
 Most new scenarios found nothing. The worst fault came from plain `random` runs, where a job that always crashes met a machine that was away.
 
-After those repairs, two campaigns broke no promise. The [manual](../docs/testing.md#results) has the latest.
+After those repairs, two campaigns broke no promise. The later one was this:
+
+```sh
+sudo build/bin/troth-chaos --parallel 14 named:2001 random:31119 random:31308 blamed_machine_has_checkpoint:4 \
+    catalog_decays:4 bulky_storm:2002-2005 hermits:2002-2005 random:32001-32024
+```
+
+On a 32-core virtual machine with other work on it, this took 193 s and 41 minutes of CPU.
+
+| Commit | Runs | Faults | Jobs | Reads checked | Runs that broke a promise |
+|---|---|---|---|---|---|
+| `aabdb49` | 110 | 952 | 678 | 254,575 | 0 |
 
 | Commit | Runs | Faults | Jobs | Reads checked |
 |---|---|---|---|---|

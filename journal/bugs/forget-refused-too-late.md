@@ -1,6 +1,6 @@
 # A `forget` was refused after the catalog had been replaced
 
-- **Found by** a model that tried to break this round's fixes.
+- **Found by** a model that tried to break the latest fixes.
 - **Showed as** done jobs lost, when one survivor was a backup and the other had an empty disk.
 - **Cause.** The check before a rebuild believed the records, and the one after it asked the machines.
 - **Fix.** The first asks the machines what they keep too. One that does not answer counts as having nothing.

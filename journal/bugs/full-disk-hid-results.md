@@ -1,6 +1,6 @@
 # With one of two disks full, no result could be read
 
-- **Found by** a model that tried to break this round's fixes.
+- **Found by** a model that tried to break the latest fixes.
 - **Showed as** `result` and `wait` failed for a done job, with both machines up. New with [confirmed answers](cut-off-answers.md).
 - **Cause.** The coordinator proved that it was current by a write.
 - **Fix.** For what the catalog already has, it reads the leader's record.

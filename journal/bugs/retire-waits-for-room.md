@@ -1,6 +1,6 @@
 # New results had one disk while the last other machine was retiring
 
-- **Found by** a model that tried to break this round's fixes.
+- **Found by** a model that tried to break the latest fixes.
 - **Showed as** a job lost with one disk, while `retire` waited for room. [The first fix](retire-drops-second-copies.md) covered only a wait for a job.
 - **Cause.** Once only files kept it, the retiring machine got no new copies.
 - **Fix.** It gets a copy of everything new for as long as it is up, and every retiring machine is a source.

@@ -13,5 +13,5 @@
 - **Fix.** A job from the catalog whose inputs are gone takes up a result of its life, which machines report as a [stray](inputs-released-on-absence.md). It has passed its audits, or it would not have been kept.
   The job fails only when every machine that is up has answered, and none has been down for under ten minutes.
 - **Tests.** The one above, and `test_a_job_that_was_queued_in_a_snapshot_waits_for_the_machines_that_have_its_result`.
-- **Tried.** The first version forgot a result that was still being copied at the next release, since a wanted file is no stray. A reviewer found that.
+- **Tried.** The first version forgot a result that was still being copied at the next release, since a wanted file is no stray. A model's review found that.
 - **Cost.** Its figures are those that the snapshot had. If its inputs are still cached, it runs again instead. A job whose inputs are really lost may take ten minutes to fail while a machine is down.

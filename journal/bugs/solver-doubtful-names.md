@@ -15,6 +15,6 @@
 
 **Tests.** `RightHandSides.ANameThatMayMeanTwoThingsIsRefused` and `Readers.ARemarkThatDisagreesIsQuotedWhereverItIs`.
 
-A reviewer found that the first form of this refused harmless remarks, such as `Scale,25000` and a factor of `1.0,`. Those pass again. `real,synthetic` stays refused, since it looks like `real,img`.
+A model's review found that the first form of this refused harmless remarks, such as `Scale,25000` and a factor of `1.0,`. Those pass again. `real,synthetic` stays refused, since it looks like `real,img`.
 
 **Limit.** Remarks are free text, so no list of patterns is complete.

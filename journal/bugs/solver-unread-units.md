@@ -13,7 +13,7 @@ that quotes it. The user's options settle it. In a header, "above" and "below" g
 For right-hand sides, a magnitude beside an angle is refused, and so is a column of cell numbers that is out of order, since rows are taken by position.
 
 A model reviewing that fix found remarks that it still passed over. So these are errors too: a factor or an offset, lengths as other languages spell them, a last word after "depths in" that has no capital,
-an EPSG code that is not known to be in metres or degrees, a sign that is "reversed" or "+ve", and more words for a marker. A second reviewer then found factors such as `1e-2` taken for 1, and codes inside WKT or after a plus.
+an EPSG code that is not known to be in metres or degrees, a sign that is "reversed" or "+ve", and more words for a marker. A second review by a model then found factors such as `1e-2` taken for 1, and codes inside WKT or after a plus.
 
 **Test.** `ALevelInAHeaderGivesTheSign`, `ARemarkThat...`, `ReceiversKeepTheirOwnSignAndUnit` and `PartsArePairedAndLabelsSkipped` in `tests/bem/readers_test.cpp`.
 

@@ -8,7 +8,7 @@
 - **Cost.** A status request every 2 s once a session has ended.
 - **Left.** A session is not opened again.
 
-A reviewer found that a keeper under a relative `--dir` could not be started again, since keepers start in `/`. The folder is now made absolute, and has a test.
+A model's review found that a keeper under a relative `--dir` could not be started again, since keepers start in `/`. The folder is now made absolute, and has a test.
 
-The same reviewer found that `run` still waited for a stand-in machine that the user had stopped, and with `--dir` for inputs that only lost hosts had.
+The same review found that `run` still waited for a stand-in machine that the user had stopped, and with `--dir` for inputs that only lost hosts had.
 One watch now serves both kinds of cluster, and a job with no attempt and no copy of its inputs on a machine that is up counts as stuck. The tests are in tests/launching/test_run_upkeep.py.

@@ -7,4 +7,4 @@
 - **Test.** tests/debugging/test_debugging.py, `test_a_pipe_or_a_link_is_written_to_and_stays`.
 - **Cost.** For a device or a pipe, the trace is built in `TMPDIR`.
 
-A reviewer found that following a link made `--out /dev/stdout >> log` replace the log. The command's own output is now appended to, whatever it is.
+A model's review found that following a link made `--out /dev/stdout >> log` replace the log. The command's own output is now appended to, whatever it is.

@@ -4,4 +4,4 @@
 
 [Unfolding ahead](unfolding-ahead.md) has since replaced most of this.
 
-0.75 ms, and with that [six real runs](earlier-figures.md#the-simulator-against-real-machines-010-and-020) are within 24%. In the fitted model, at 65,536 unknowns:
+0.75 ms, and with that [six real runs](../earlier-figures.md#the-simulator-against-real-machines-010-and-020) are within 24%. In the fitted model, at 65,536 unknowns:

@@ -6,7 +6,7 @@
 
 The aim for one value is that no domain sends over 16 copies or serves over 128 operations, and that the last reader has it within three times
 a plain broadcast's time. Version 0.1.0 met the first on 1,500 nodes, except for 144 operations when readers were spawned by halving. It **missed** the second unless
-the readers attached before the set. [The journal](earlier-figures.md#hot-values-and-wakeups-010) has those runs, and [Scaling](../../docs/scaling.md#a-large-cluster) has real machines.
+the readers attached before the set. [The journal](../earlier-figures.md#hot-values-and-wakeups-010) has those runs, and [Scaling](../../docs/scaling.md) has real machines.
 
 | Command | What it shows |
 |---|---|

@@ -58,4 +58,4 @@ The list was drawn from the README and `docs/` alone, and then compared with the
 | Malformed bytes are refused | The fuzzers. Carried values and a node's reading of a result's head: **not fuzzed**. |
 | Any of these, with network or disk faults on over 24 machines | **Unchecked** |
 
-Speeds are [benchmarks'](../../docs/performance.md#one-machine) business, and the solver's accuracy is that of `bem_*`.
+Speeds are [benchmarks'](../../docs/performance.md) business, and the solver's accuracy is that of `bem_*`.

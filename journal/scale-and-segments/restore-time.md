@@ -27,7 +27,7 @@ copying, of 70 MB a machine on average, at a pace that allowed 2 s. A loss at a 
 
 **A wrong guess.** The lost copies were spread over 16 s. No checkpoint can commit before they arrive, so a second loss in that run went back 26 s.
 Allowing them 4 s changed little: on 16 real machines the first commit still came 14 and 17 s after its cut, and two losses cost 6.0 and 23 s.
-The heir sends two parts, about 0.85 GB, and [one connection carries 60 MB/s](transport-lanes.md) there. So a repair now uses up to four connections, and an
+The heir sends two parts, about 0.85 GB, and [one connection carries 60 MB/s](../transport-lanes.md) there. So a repair now uses up to four connections, and an
 ordinary copy two. That has run only on stand-ins.
 
 ## A long history

@@ -64,7 +64,7 @@ A run is two grains on every core, so that a loop which is really one narrow cha
 
 ## Is salvage still needed?
 
-Yes. In five simulated jobs of many systems on 16 machines, one was lost at various times. All 15 survivors [kept their work](salvage.md) in four, and none when the loss came at 2 s, as the first checkpoint began.
+Yes. In five simulated jobs of many systems on 16 machines, one was lost at various times. All 15 survivors [kept their work](../salvage.md) in four, and none when the loss came at 2 s, as the first checkpoint began.
 Stealing starts only when a machine has finished, so it spoils a salvage only near the end. One large system salvages nothing, as before.
 
 ## What is left

@@ -12,7 +12,7 @@ Every figure is from real machines unless it says simulated. Only figures of one
 
 ## The design
 
-[An earlier plan](choosing-machines.md#what-is-left) guessed everything, sums included. One wrong guess in 40 would then have spoilt a third of the sums. But sums need no guess. They run where
+[An earlier plan](../choosing-machines.md#what-is-left) guessed everything, sums included. One wrong guess in 40 would then have spoilt a third of the sums. But sums need no guess. They run where
 their block is, and a test's result gets there no later than the term that it decides. Only solves and products run elsewhere, and each depends on one test for its shape. So:
 
 1. A block of up to 2,048 rows opens all that is below it from the geometry alone. Its terms follow later, through a promise.
