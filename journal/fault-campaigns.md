@@ -59,7 +59,14 @@ No run gave a wrong read or result, or lost a job. Ten failed, and one more pass
 
 Most new scenarios found nothing. The worst fault came from plain `random` runs, where a job that always crashes met a machine that was away.
 
-After those repairs, two campaigns broke no promise. The later one was this:
+After those repairs, two campaigns broke no promise.
+
+| Commit | Runs | Faults | Jobs | Reads checked |
+|---|---|---|---|---|
+| `01a0d79` | 110 | 1,009 | 602 | 228,118 |
+| `3cecad6` | 90 | 784 | 464 | 174,938 |
+
+A later one was this:
 
 ```sh
 sudo build/bin/troth-chaos --parallel 14 named:2001 random:31119 random:31308 blamed_machine_has_checkpoint:4 \
@@ -71,11 +78,6 @@ On a 32-core virtual machine with other work on it, this took 193 s and 41 minut
 | Commit | Runs | Faults | Jobs | Reads checked | Runs that broke a promise |
 |---|---|---|---|---|---|
 | `aabdb49` | 110 | 952 | 678 | 254,575 | 0 |
-
-| Commit | Runs | Faults | Jobs | Reads checked |
-|---|---|---|---|---|
-| `01a0d79` | 110 | 1,009 | 602 | 228,118 |
-| `3cecad6` | 90 | 784 | 464 | 174,938 |
 
 One weakness remains at `aabdb49`. `lossy_card:2001` passed twice, but in 86 and 62 s, where three other seeds took 24 to 36 s. In the second run the machine that
 loses 40% of its packets was up again when a new job began. The attempt included it, took 41 s to start, and then ran for under 2 s.
