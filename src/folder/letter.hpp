@@ -11,10 +11,10 @@
 #pragma once
 
 #include "control/caller.hpp"
+#include "troth/mail_limits.hpp"
 
 namespace troth::keeper {
 
-inline constexpr std::size_t max_letters = 100'000;  // of one job
 inline constexpr std::size_t max_letters_in_page = 64;
 inline constexpr const char* emitted_annex = "emitted";
 

@@ -17,10 +17,10 @@
 #include <cstdint>
 
 #include "launch/file_names.hpp"
+#include "troth/mail_limits.hpp"
 
 namespace troth::launch {
 
-inline constexpr std::uint64_t max_letter_bytes = std::uint64_t{1} << 30;
 inline constexpr std::size_t envelope_checksum_bytes = 32;
 inline constexpr const char* envelope_prefix = "letter-";
 
