@@ -12,11 +12,14 @@ Count toil(Count milliseconds) {
   return 1;
 }
 
-template <Count Systems>
+template <Count Systems, bool InTurn = false>
 future<Count> toilers(const Arguments& /*unused*/) {
   std::vector<future<Count>> ones;
-  for (Count each = 0; each < Systems; ++each)
-    ones.push_back(spawn<toil>({.team = part(each, Systems), .group = true}, Count{900}));
+  for (Count each = 0; each < Systems; ++each) {
+    hints own{.team = part(each, Systems), .group = true};
+    if (InTurn) own.priority = each;
+    ones.push_back(spawn<toil>(own, Count{900}));
+  }
   return spawn<add_up>(ones);
 }
 
@@ -61,6 +64,18 @@ TEST(Groups, ATrunkThatIsRestoredOnFewerMachinesAsksForTheSameGroups) {
   EXPECT_EQ(probes[Probe::groups_kept], 4U);
 }
 
+TEST(Groups, ARootThatRunsAgainOnOneMachineAsksForTheSameGroups) {
+  Settings settings = four;
+  settings.domains = 2;
+  settings.checkpoint_interval = 10s;
+  settings.loss = {.at = 500ms};
+  for (const Program& program : {program_of<toilers<4>>(4, 6), program_of<toilers<4, true>>(4, 6)}) {
+    const Probes probes = run_seeds(1, settings, program);
+    EXPECT_EQ(probes[Probe::groups_run], 4U);
+    EXPECT_EQ(probes[Probe::groups_kept], 4U);
+  }
+}
+
 TEST(Groups, ALoneOneRunsInTheJobItself) {
   EXPECT_EQ(run_seeds(1, four, program_of<toilers<1>>(1, 3))[Probe::groups_run], 0U);
 }
@@ -81,6 +96,37 @@ TEST(Groups, WithheldTasksDoNotRunAJobOutOfMemory) {
 }
 
 Count word_after(Count /*after*/, const Block& block) { return word_of(block); }
+
+Count word_slowly(Count after, const Block& block) { return toil(100) * word_after(after, block); }
+
+// All read one block, and either one word or a word each.
+template <bool WordEach>
+future<Count> sharers(const Arguments& /*unused*/) {
+  const future<Block> block = ready(filled(2 << 20, 1));
+  future<Count> word = ready(Count{0});
+  std::vector<future<Count>> words;
+  for (Count each = 0; each < 48; ++each) {
+    if (WordEach) word = ready(each);
+    words.push_back(spawn<word_slowly>({.team = part(each, 48), .group = true}, word, block));
+  }
+  return spawn<add_up>(words);
+}
+
+TEST(Groups, ThoseOfABatchLoadWhatTheyShareOnce) {
+  Settings settings = four;
+  settings.uneven = true;
+  settings.checkpoint_interval = 100ms;
+  const Probes probes = run_seeds(1, settings, program_of<sharers<false>>(48, 50));
+  EXPECT_EQ(probes[Probe::offers_of_groups], 1U);
+  // Each copy is saved: the trunk's, and one for each batch.
+  EXPECT_LT(probes[Probe::saved_bytes], (probes[Probe::groups_run] + 2) * (2U << 20));
+}
+
+TEST(Groups, ThoseWhoseFilesTakeThreeBudgetsAreOfferedInTurns) {
+  const Probes probes = run_seeds(1, four, program_of<sharers<true>>(48, 50));
+  EXPECT_EQ(probes[Probe::groups_run], 48U);
+  EXPECT_GE(probes[Probe::offers_of_groups], 3U);
+}
 
 // The withheld tasks' arguments take over half of a budget, so a machine that restores them cannot send all.
 future<Count> laden(const Arguments& /*unused*/) {
