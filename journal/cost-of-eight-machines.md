@@ -58,8 +58,9 @@ The profile above made it worth a bolder try: traffic waits for half of the work
 | 8 × 4 | 31.50, 30.94, 30.74 | 1.39 | 124, 122, 121 | 35, 35, 31 | 1.9 to 2.0 | 18, 17, 19 |
 | 8 × 4, waiting longer | 29.72, 29.68, 29.77 | 1.33 | 99, 97, 98 | 24, 25, 25 | 1.3 to 1.4 | 10, 11, 10 |
 
-That is a sure 4%, with the same digest. But only 24 of its 36 core-seconds are the network's. The job also took fewer checkpoints, for a reason that was not found, so a loss would cost it more.
-It would change the timing of every job on a fast network, so it stays in the trials' patch.
+That is 4% in every turn, with the same digest. But only 24 of its 36 core-seconds are the network's. The job also took fewer checkpoints, for a reason that was not found, so a loss would cost it more.
+With no checkpoints and no stopwatches it took 31.48, 28.65 and 28.57 s, against 30.05, 29.85 and 29.35. The host took 58 core-seconds from the first pair. So about 3% is the design's own, and checkpoints cost about 3% too.
+Even with both gains, `medium` takes 1.28 times its bound. The design changes the timing of every job on a fast network, and no other program was timed with these constants. So it stays in the trials' patch, as the first thing to take up.
 
 With no stopwatches, and in turn, 4e8ca06 took 32.88, 32.10 and 32.76 s on 8 × 4, and ec9ac9c4 took 30.80, 30.45 and 31.18. The host took more time from the former. On 1 × 32 they took 24.47, 24.65 and 24.75, and 24.54, 24.39 and 24.45.
 
