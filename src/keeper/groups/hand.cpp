@@ -219,7 +219,8 @@ void Hand::begin(const Names& bundles) {
 
 void Hand::pass_on_order() {
   const GroupOrder& order = orders_.at(running_);
-  if (!attempt_ || order.layout.is_null()) return;
+  // The layout may answer the report of an earlier Hand.
+  if (!attempt_ || !attempt_->share().prepared || order.layout.is_null()) return;
   attempt_->follow_layout(order.layout);
   attempt_->follow(order.signal);
   if (order.machines.size() > 1 || std::exchange(partners_, order.partners) == order.partners) return;
