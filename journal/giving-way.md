@@ -39,3 +39,14 @@ Stand-in machines on four cores of a shared host, one run each.
 - A machine that had left the list was no longer called, so it could not return once all that it knew had gone. An old test found that.
 - A job can end during its allocation's final cut. That deleted its checkpoint, with nobody left to take the result, and the next allocation may also begin before the cut is over.
 - After `down` and `up`, a held job claimed its last machines as any job between attempts does, and no other job ran.
+- A pause from each machine's own keeper is not enough. Domain 0 cuts at once, and a machine that hears later runs tasks after the cut.
+  `medium` repeated at least 83 tasks of 2.5 million at a Slurm requeue, and none at the time limit, though both send SIGTERM. With one keeper of four stopped for 0.5 s, each of four holds of `relay_race` repeated 2 to 4 legs.
+  The cut's first wave now pauses a domain too, but for only 1 s unless its keeper follows: a cut that is called off may never reach that keeper. The same four holds then repeated none.
+- A keeper died of SIGSEGV under `troth-chaos medley`, 0.1 s after notice to two others, while its job ran as groups. The copier then freed a partner's streams under a waiting thread whenever the partner changed.
+  That was first ruled out, since the coordinator had logged no change of spare. But a group changes its partner at a notice too, and logs nothing. There was no backtrace, so this is the likely cause and not a proved one.
+
+## What growing waits for
+
+A machine that was added to 32 was in use by `medium` after 11.1 s, against a target of 10, with all 33 on four shared cores. The parts were not timed apart.
+A job first runs for as long as its last restart took, then waits 2 s for further machines, cuts, and restarts. That machine came just after a restart, which took 7.5 s with its `hold`, `down` and `up`.
+The first wait keeps restarts from taking most of a job's time, and the second makes one restart of several, so both stay.

@@ -174,11 +174,13 @@ void Machine::pump() {
     for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
       agent.checkpoint_settled(epoch, committed);
     if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent.salvage(*base);
+    if (const auto is_on = std::exchange(final_cut_news_, std::nullopt)) agent.pause(*is_on);
     for (const launch::GroupResult& result : std::exchange(group_results_, {})) agent.group_returned(result);
     for (const auto& [serial, is_ready] : std::exchange(mail_answers_, {}))
       agent.mail_answered(serial, is_ready);
   };
-  while ((!verdicts_.empty() || salvage_base_ || !group_results_.empty() || !mail_answers_.empty()) &&
+  while ((!verdicts_.empty() || salvage_base_ || final_cut_news_ || !group_results_.empty() ||
+          !mail_answers_.empty()) &&
          !pools_[0]->try_with_agent(obey_keeper))
     around_.timeline.sleep(20us);
   auto [deadline, watches_network] = pools_[0]->make_progress(*poller_);
@@ -205,6 +207,11 @@ void Machine::group_returned(const launch::GroupResult& result) {
 
 void Machine::mail_answered(std::uint32_t serial, bool is_ready) {
   mail_answers_.emplace_back(serial, is_ready);
+  wake_agent();
+}
+
+void Machine::hear_of_final_cut(bool is_on) {
+  final_cut_news_ = is_on;
   wake_agent();
 }
 

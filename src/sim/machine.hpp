@@ -34,6 +34,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
 
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void salvage(runtime::Epoch base);
+  void hear_of_final_cut(bool is_on);
   void group_returned(const launch::GroupResult& result);
   void mail_answered(std::uint32_t serial, bool is_ready);
   void pause_until(Instant time) { process_.paused_until = std::max(process_.paused_until, time); }
@@ -124,6 +125,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   std::uint32_t overdue_turns_ = 0;
   std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
   std::optional<runtime::Epoch> salvage_base_;
+  std::optional<bool> final_cut_news_;
   std::vector<launch::GroupResult> group_results_;
   std::vector<std::pair<std::uint32_t, bool>> mail_answers_;
   Instant probed_to_;  // for lateness

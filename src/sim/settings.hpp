@@ -106,6 +106,8 @@ struct Settings {
   double disk_bytes_per_nanosecond = 1;
   Duration commit_time = 1ms;
   bool copies_take_time = false;  // a commit also waits as long as the keepers would pace its copies
+  // When the first attempt's domain 0 hears that a final cut is on, then off, and so on. No other hears.
+  std::vector<Duration> final_cut_news;
   Loss loss;
   Faults faults;
   std::uint32_t most_commits_before_end = 9;  // of an attempt that is to end

@@ -167,6 +167,10 @@ class AttemptRun {
   void plan_faults() {
     if (settings_.loss.ends(attempt_.number))
       timeline_.at(timeline_.now() + settings_.loss.at, [this] { end_after(0); });
+    for (std::size_t next = 0; attempt_.number == 1 && next < settings_.final_cut_news.size(); ++next) {
+      timeline_.at(timeline_.now() + settings_.final_cut_news[next],
+                   [this, next] { machines_[0]->hear_of_final_cut(next % 2 == 0); });
+    }
     const Faults& faults = settings_.faults;
     sometime(faults.pauses, [this] {
       ++job_.probes[Probe::pauses];

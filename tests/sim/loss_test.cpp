@@ -96,5 +96,26 @@ TEST(Loss, EveryNodeThatIsLeftHasANumberBelowTheirCount) {
   run_seeds(1, losing({.machines = 2, .times = 2}), program_of<visit_nodes_late>(left, rounds + left + 4));
 }
 
+future<Count> read_on_machine_one(const Arguments& /*arguments*/) { return read_often(on_machine(1)); }
+
+// The machine that has the work is never told of the cut. It is also the one that a loss takes.
+Probes cut_finally(std::vector<Duration> news, Loss loss) {
+  return run_seeds(
+      1, {.checkpoints = true, .checkpoint_interval = 1min, .final_cut_news = std::move(news), .loss = loss},
+      program_of<read_on_machine_one>(rounds, rounds + 2));
+}
+
+TEST(FinalCut, AMachineThatHasNotHeardRunsNothingAfterIt) {
+  const Probes probes = cut_finally({52ms}, {.at = 150ms});
+  EXPECT_EQ(probes[Probe::restores], 1);
+  EXPECT_EQ(probes[Probe::tasks_rerun], 0);
+}
+
+TEST(FinalCut, AMachineThatNeverHearsGoesOnIfItIsCalledOff) {
+  const Probes probes = cut_finally({52ms, 100ms}, {});
+  EXPECT_EQ(probes[Probe::commits], 1);
+  EXPECT_LT(probes[Probe::simulated_us] * 1us, 1500ms);
+}
+
 }  // namespace
 }  // namespace troth::sim

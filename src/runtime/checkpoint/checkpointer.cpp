@@ -41,6 +41,7 @@ constexpr double seated_paid_share = 0.5;
 constexpr std::size_t hindering_share = 8;
 constexpr milliseconds longest_hindrance{1000};
 constexpr milliseconds longest_paused_drain{1500};
+constexpr milliseconds longest_wait_for_keeper{1000};
 
 enum DrainSum : std::size_t { sent, landed, unsavable, at_work, work_done };
 enum SaveSum : std::size_t { costs, squared_costs };  // in microseconds of each core
@@ -65,6 +66,7 @@ Checkpointer::Checkpointer(Worker& context, Host& host, Messenger& messenger, Cl
   };
   waves_.on(Inquiry::arm, {.begin = unless_salvaging([this](const Words& question) {
                              arm(static_cast<Epoch>(question.at(0)), question.at(1) != 0);
+                             if (question.at(2) != 0) expect_pause();
                            })});
   waves_.on(Inquiry::drain, {unless_salvaging([this](const Words&) { advance(); }),
                              unless_salvaging([this] { return when_drained(); })});
@@ -255,6 +257,14 @@ Epoch Checkpointer::pause(bool paused) {
   return epoch_ + 1;
 }
 
+// A final cut may come before this domain's keeper has heard of it, and tasks that ran in between would run
+// again. If the cut is called off meanwhile, the keeper says nothing.
+void Checkpointer::expect_pause() {
+  if (final_epoch_) return;
+  pause_lapses_at_ = domain_.clock.now() + longest_wait_for_keeper;
+  domain_.scheduler.pause(true);
+}
+
 // A drain may be waiting for a task that needs others to run, for their memory or a lock.
 void Checkpointer::tend_pause(Instant now) {
   pause_lapses_at_ =
@@ -302,6 +312,7 @@ bool Checkpointer::is_in_the_way() const {
 void Checkpointer::tend(Instant now) {
   if (salvage_ != Salvage::unasked) return tend_salvage();
   if (final_epoch_) tend_pause(now);
+  if (!final_epoch_ && now >= pause_lapses_at_) pause(false);
   const bool drains = stage() == Stage::draining;
   gives_up_at_ = drains && is_in_the_way() ? std::min(gives_up_at_, now + longest_hindrance) : Instant::max();
   if (drains && (now >= gives_up_at_ || is_unaffordable())) give_up();
@@ -311,7 +322,7 @@ void Checkpointer::tend(Instant now) {
   wave_done_ = false;
   cut_at_ = now;
   const bool last_committed = *std::exchange(committed_, std::nullopt);
-  waves_.ask(Inquiry::arm, {domain_.cut.epoch.load(), last_committed ? 1U : 0U},
+  waves_.ask(Inquiry::arm, {domain_.cut.epoch.load(), last_committed ? 1U : 0U, final_epoch_ ? 1U : 0U},
              [this](const Answer&) { drain(); });
 }
 

@@ -59,6 +59,7 @@ class Checkpointer final : public Checkpoints {
   [[nodiscard]] Instant next_cut() const;
   [[nodiscard]] bool is_unaffordable() const;
   [[nodiscard]] bool is_in_the_way() const;
+  void expect_pause();
   void tend_pause(Instant now);
   void tend_salvage();
   void end_salvage(const SavedPart& part);
