@@ -43,7 +43,7 @@ Stand-in machines on four cores of a shared host, one run each.
   `medium` repeated at least 83 tasks of 2.5 million at a Slurm requeue, and none at the time limit, though both send SIGTERM. With one keeper of four stopped for 0.5 s, each of four holds of `relay_race` repeated 2 to 4 legs.
   The cut's first wave now pauses a domain too, but for only 1 s unless its keeper follows: a cut that is called off may never reach that keeper. The same four holds then repeated none.
 - A keeper died of SIGSEGV under `troth-chaos medley`, 0.1 s after notice to two others, while its job ran as groups. The copier then freed a partner's streams under a waiting thread whenever the partner changed.
-  That was first ruled out, since the coordinator had logged no change of spare. But a group changes its partner at a notice too, and logs nothing. There was no backtrace, so this is the likely cause and not a proved one.
+  That was first ruled out, since the coordinator had logged no change of spare. But a group changes its partner at a notice too, and logs nothing. There was no backtrace, and 15 aimed faults did not repeat it, so this is the likely cause and not a proved one.
 
 ## What growing waits for
 
