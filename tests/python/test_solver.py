@@ -72,6 +72,8 @@ class ServiceTest(SolverTest):
         self.assertRaises(TypeError, lu.solve, ["1"] * 300)
         self.assertRaisesRegex(troth.Refused, "not finite", lu.solve, ones * np.nan)
         self.assertRaises(troth.Refused, lu.solve, ones * 1e308)
+        self.assertRaisesRegex(troth.Refused, "array is so near zero", lu.solve_adjoint, np.outer(ones, [1, 1e-322]))
+        self.assertRaisesRegex(troth.Refused, "result is so near zero", lu.multiply, np.eye(300, 1) * 2e-280)
         for request in (b"x", struct.pack("<IIIId", 0, 8, 300, 1, 0), struct.pack("<IIIId", 3, 8, 0, 0, 0)):
             lu._send(request)
             self.assertIn(b"the request", lu._answer())

@@ -81,6 +81,17 @@ class Service {
     });
   }
 
+  // No bound counts what subnormal numbers lose. The margin above them is for the operator's weights.
+  static bool has_faint_column(const Matrix<T>& matrix) {
+    for (Index j = 0; j < matrix.columns; ++j) {
+      double largest = 0;
+      for (const T entry : std::span(matrix.view().column(j).data, matrix.rows))
+        largest = std::max({largest, std::abs(std::real(entry)), std::abs(std::imag(entry))});
+      if (largest > 0 && largest < 1e-280) return true;
+    }
+    return false;
+  }
+
   static troth::future<Letter> carry_out(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                          const Letter& request) {
     const auto refuse = [](std::string_view why) { return troth::ready(refusal(why)); };
@@ -98,6 +109,7 @@ class Service {
     auto b = Matrix<T>::uninitialized(head.rows, head.columns);
     std::ranges::copy(body, b.bytes.mutable_data());
     if (!is_finite(b)) return refuse("an entry of the array is not finite");
+    if (has_faint_column(b)) return refuse("a column of the array is so near zero that it may lose digits");
     return troth::spawn<apply>(proved, proved.lu.matrix.op, clusters, verb, std::move(b));
   }
 
@@ -111,6 +123,7 @@ class Service {
     const auto& [x, quality] = solution;
     if (!quality.meets(tolerance)) return refusal(past_tolerance);
     if (!is_finite(x)) return refusal("an entry of the result is not finite");
+    if (has_faint_column(x)) return refusal("a column of the result is so near zero that it may lack digits");
     return letter_of({.rows = x.rows, .columns = x.columns, .error = quality.error}, x.bytes.span());
   }
 };
