@@ -24,6 +24,19 @@ One node of 32 workers on a quiet EPYC virtual machine, once each unless two are
 - **A checkpoint copied cold blocks.** It now links their files. A simulated job of 24 MiB wrote 43, and now writes under 28. A file of which a quarter has died is still copied from.
 - Sending all held tasks back gained 9% in one run and nothing in another. A task that never fits would then go round for ever, and the job would never be quiet. It needs a rule for that first.
 
+## Several times the budget
+
+Three runs each on that machine, at ec9ac9c4.
+
+| Job | Roomy, s | Over its budget, s | Ratio of medians |
+|---|---|---|---|
+| Holding values, on 4 cores | 0.46, 0.42, 0.43 | 0.82, 0.80, 0.86 | 1.9 |
+| `troth-bem` with 131,072 unknowns, on 4 cores | 4.85, 4.48, 4.79 | 8.12, 8.22, 8.64 | 1.7 |
+| Making one large file, which was not compared | 1.11, 1.04, 1.32 | 1.80, 1.62, 1.96 | 1.6 |
+| Tasks that nap for 10 s, with 3 times the budget on 8 machines | 10.5, 10.5, 10.6 | 11.2, 11.1, 11.1 | 1.06 |
+
+The other answers matched. With its folders on tmpfs, the last job fails within 4 s from 1.2 times the budget. At 0.9 with a machine lost it had not ended there after 49 s, and took 12.4 on a disk.
+
 ## Misses
 
 - **The aim is missed.** With all three changes, 131,072 unknowns took 13.2 s, although the time in tasks fell from 348 to 308 core-seconds. 1,048,576 took 133 s and 10,376 MiB when roomy.

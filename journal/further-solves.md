@@ -42,6 +42,21 @@ A quarter of the 17.6 s was the first touch of fresh memory. The kriging example
 
 The one reading of every entry up to 65,536 points stays, in the proof, since it catches a kernel that is wrongly declared smooth. So only a first solve still has a step there: `troth-bem` takes 6.8 CPU seconds at 65,536 and 4.4 at 69,696.
 
+## Beside hmat-oss on a quiet machine
+
+The same kernel on one core of a 32-core EPYC virtual machine, three times, with other timings on other cores. A further load is the median of three. The aim was 3 times hmat-oss.
+
+| | Points | Troth | hmat-oss | Ratio |
+|---|---|---|---|---|
+| Factor and first solve, s | 10,000 | 1.59, 1.16, 1.10 | 2.57, 2.61, 2.63 | 0.62, 0.45, 0.42 |
+| | 100,000 | 21.7, 21.4, 18.7 | 52.0, 56.2, 52.3 | 0.42, 0.38, 0.36 |
+| One more load, ms | 10,000 | 20, 21, 23 | 9, 11, 10 | 2.2, 1.9, 2.3 |
+| | 100,000 | 366, 346, 344 | 125, 136, 137 | 2.9, 2.5, 2.5 |
+| 100 more at once, s | 10,000 | 0.33, 0.35, 0.33 | 0.096, 0.098, 0.106 | **3.5, 3.6, 3.1** |
+| | 100,000 | 6.6, 7.4, 6.8 | 1.56, 1.51, 1.67 | **4.2, 4.9, 4.0** |
+
+Troth's residuals were 2e-8 and 7e-9, and hmat-oss's 4e-5 and 6e-5. tests/python/served_kernel.cpp compiled and linked in 4.4, 4.7 and 4.4 s.
+
 ## Compiling
 
 | Option | Why not, or what it gave |

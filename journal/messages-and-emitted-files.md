@@ -39,7 +39,7 @@ The keeper's socket to a node dropped whatever did not fit. That was harmless fo
 
 ## Measured
 
-`bench/messages.py`, with every process of the cluster and Python on two cores. Compilers kept both cores busy throughout, with a load of 75 to 230 on the 32, so these are upper bounds. No quiet machine has been tried.
+`bench/messages.py`, with every process of the cluster and Python on two cores. Compilers kept both cores busy throughout, with a load of 75 to 230 on the 32, so these are upper bounds.
 
 | Machines | Array | Median ms for a turn |
 |---|---|---|
@@ -49,6 +49,13 @@ The keeper's socket to a node dropped whatever did not fit. That was harmless fo
 | 3 | 1 MiB | 93 |
 | 1; 3 | 4 MiB | 179; 166 |
 | 1; 3 | 32 MiB | 692; 770 |
+
+On a quiet 32-core EPYC virtual machine, at ec9ac9c4, with 64 KiB:
+
+| Machines | Median ms, three runs | 95th percentile |
+|---|---|---|
+| 1 | 32.6, 25.9, 25.4 | 41.9, 34.3, 31.8 |
+| 3 | 32.6, 28.2, 34.4 | 41.5, 38.3, 42.5 |
 
 A wrong guess: that checking the program before each emit would be the largest cost. All hashing was 2% of the samples. On one machine, creating files was 24%, mostly in ext4's search past inodes that were lately deleted, and `fsync` 11%.
 A turn has about twenty round trips, so on a network of 2.5 ms it cannot meet the target. Carrying small letters inside the requests would save about seven.
