@@ -132,8 +132,9 @@ void Monitor::check(const Machine& machine) {
   }
   expect(runnable <= domain.scheduler.ready_tasks() + domain.budget.held_tasks(),
          "G2: a task still waits although its promises are set");
-  expect(!domain.scheduler.all_asleep() || domain.scheduler.ready_tasks() == 0 || domain.scheduler.is_paused(),
-         "G2: a task is ready and every worker sleeps");
+  expect(
+      !domain.scheduler.all_asleep() || domain.scheduler.ready_tasks() == 0 || domain.scheduler.is_paused(),
+      "G2: a task is ready and every worker sleeps");
 }
 
 }  // namespace troth::sim
