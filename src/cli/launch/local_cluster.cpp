@@ -309,7 +309,10 @@ void start_cluster(const ClusterOptions& options, int leash) {
     if (all_tried && has_run && leash < 0 && dynamic_cast<const Interrupted*>(&failure) == nullptr) throw;
     stop_keepers(stopped);
     for (const int pid : pids) {
-      if (::waitpid(pid, nullptr, WNOHANG) == 0) ::kill(pid, SIGKILL);  // it had not yet taken its folder
+      if (::waitpid(pid, nullptr, WNOHANG) != 0) continue;
+      // It had not yet taken its folder, but may have since, and the next command must find that free.
+      ::kill(pid, SIGKILL);
+      TEMP_FAILURE_RETRY(::waitpid(pid, nullptr, 0));
     }
     throw;
   }
