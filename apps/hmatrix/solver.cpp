@@ -34,22 +34,32 @@ Proved<Op> unproved(const Factorization<Op>& lu, troth::team team) {
 
 bool holds(const Proved<Op>& proved) { return proved.holds(); }
 
-Solution<Number> accept(double tolerance, Solution<Number> solution) {
+void require_digits(const Panel& columns) {
+  if (has_faint_column(columns)) throw troth::error("a column is so near zero that it may lose digits");
+}
+
+Solution<Number> accept(double tolerance, bool adjoint, Solution<Number> solution) {
   if (!solution.quality.meets(tolerance)) throw troth::error(past_tolerance);
+  if (adjoint) require_digits(solution.x);
   return solution;
 }
 
 troth::future<Solution<Number>> start_solve(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                             bool adjoint, const Panel& b) {
+  if (adjoint) require_digits(b);
   return troth::spawn<accept>(
-      proved.tolerance,
+      proved.tolerance, adjoint,
       GivenOrder<Op>::start(proved, clusters, adjoint ? Verb::solve_adjoint : Verb::solve, b));
 }
 
-Panel product_in(const Solution<Number>& result) { return result.x; }
+Panel product_in(const Solution<Number>& result) {
+  require_digits(result.x);
+  return result.x;
+}
 
 troth::future<Panel> start_product(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                    const Panel& x) {
+  require_digits(x);
   return troth::spawn<product_in>(GivenOrder<Op>::start(proved, clusters, Verb::multiply, x));
 }
 

@@ -14,6 +14,18 @@ inline constexpr const char* past_tolerance =
 inline constexpr const char* lost_to_underflow =
     "a right-hand side is so small beside the matrix that a double cannot hold their ratio";
 
+// No bound counts what subnormal numbers lose. The margin above them is for the operator's weights.
+template <class T>
+bool has_faint_column(const Matrix<T>& matrix) {
+  for (Index j = 0; j < matrix.columns; ++j) {
+    double largest = 0;
+    for (const T entry : std::span(matrix.view().column(j).data, matrix.rows))
+      largest = std::max({largest, std::abs(std::real(entry)), std::abs(std::imag(entry))});
+    if (largest > 0 && largest < 1e-280) return true;
+  }
+  return false;
+}
+
 template <Operator Op>
 class GivenOrder {
  public:

@@ -81,17 +81,6 @@ class Service {
     });
   }
 
-  // No bound counts what subnormal numbers lose. The margin above them is for the operator's weights.
-  static bool has_faint_column(const Matrix<T>& matrix) {
-    for (Index j = 0; j < matrix.columns; ++j) {
-      double largest = 0;
-      for (const T entry : std::span(matrix.view().column(j).data, matrix.rows))
-        largest = std::max({largest, std::abs(std::real(entry)), std::abs(std::imag(entry))});
-      if (largest > 0 && largest < 1e-280) return true;
-    }
-    return false;
-  }
-
   static troth::future<Letter> carry_out(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                          const Letter& request) {
     const auto refuse = [](std::string_view why) { return troth::ready(refusal(why)); };

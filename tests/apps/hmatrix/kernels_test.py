@@ -288,6 +288,15 @@ class Further(TableCase):
             np.testing.assert_array_less(np.linalg.norm(found - exact, axis=0), 1e-4 * np.linalg.norm(exact, axis=0))
             self.assertEqual(self.has_read_entries(), bool(words))
 
+    def test_columns_that_would_lose_their_digits_are_refused(self) -> None:
+        points = square(np.random.default_rng(3), 100)
+        matrix = radial("exponential", points, 0.1, 1)
+        for word, scale in (("multiply", 1e-100), ("adjoint", 1e100)):
+            for size, entry in ((1, 1e-322), (scale, 1e-200)):
+                run = self.run_program(points, size * matrix, np.full((100, 1), entry), 1e-4, 16, 256, word)
+                self.assertNotEqual(run.returncode, 0)
+                self.assertIn("so near zero", run.stderr)
+
     def test_noise_in_a_kernel_is_not_kept(self) -> None:
         points = square(np.random.default_rng(3), 2000) * [8, 1, 0]
         self.check(points, radial("exponential", points, 3, 0.1).astype(np.float32).astype(float), 1e-4, 64, 256)
