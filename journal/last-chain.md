@@ -84,3 +84,4 @@ On `--cluster shared`, which has no such queue, a first form of all this took 3.
 
 So the side chains are next. A far block that has split goes to and fro between its wide strip and the pivots' machine at every leaf. A solve of 1,024 rows or more fetches its triangle
 a level at a time after its rank test. Both could be spared their trips, and a side chain's true deadline could replace row + column in its patience.
+[The first two were built,](side-chains.md) and gained nothing.

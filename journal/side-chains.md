@@ -58,3 +58,18 @@ That is no clear gain, and the last would loosen the bound on a home's copies. N
 
 A home evicts a value only when as many reads have ended as it has served. It took every attach after the eighth to have gone to a relay, though nearly due ones are served up to the sixteenth.
 Such a value was never evicted again, so a job beyond its budget hung in the simulator. By reading, it could also be evicted during a pull. `most_home_copies_sent` was too low as well. Those readers now count themselves.
+
+## The shipped code
+
+Commit 1e23f255 on a second set of 32 × 8, with seed 77003, in this order. Every run had one attempt and the checker's digest, 4e04cfb3ee92ab4b.
+
+| `tidewell` | Seconds | ÷ 4e8ca06 | GB | CPU, s | Peak, GB |
+|---|---|---|---|---|---|
+| Shipped | 120.2 | 0.65 | 243 | 10,491 | 56.0 |
+| 4e8ca06 | 184.4 | | 247 | 11,110 | 59.2 |
+| Shipped | 134.2 | 0.78 | 238 | 10,581 | 55.3 |
+| 4e8ca06 | 171.8 | | 247 | 11,011 | 58.7 |
+| Shipped | 117.6 | 0.65 | 240 | 10,535 | 55.7 |
+| 4e8ca06 | 179.6 | | 249 | 11,140 | 59.0 |
+
+**The target of 0.6 is missed.** The [last pairs](last-chain.md) gave 0.72 to 0.78. This set was quieter, and their fault in the seats is mended; the two causes were not separated.
