@@ -38,9 +38,16 @@ class Domain:
     def send(self, kind: str, **fields: Any) -> None:
         self.control.sendall(json.dumps({"type": kind, **fields}).encode() + b"\n")
 
+    def own_parts(self) -> dict[str, Any]:
+        """The domains take the parts in turn. The form is that of src/launch/part_progress.hpp."""
+        parts = self.options.parts
+        own = [part if index % len(self.machines) == self.index else 0 for index, part in enumerate(parts)]
+        return {"count": len(parts), "levels": "".join(chr(ord("#") + int(part * 91)) for part in own)}
+
     def listen(self, seconds: float) -> None:
         deadline = time.monotonic() + seconds
-        self.send("progress", tasks=self.round - self.restored if self.index == 0 else 0, note="")
+        tasks = self.round - self.restored if self.index == 0 else 0
+        self.send("progress", tasks=tasks, note="", **({"parts": self.own_parts()} if self.options.parts else {}))
         while select.select([self.control], [], [], max(0, deadline - time.monotonic()))[0]:
             data = self.control.recv(65536)
             if not data:
@@ -193,6 +200,7 @@ def main() -> None:
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=0)
     parser.add_argument("--until", help="go on until this path exists")
+    parser.add_argument("--parts", type=float, nargs="+", help="how far each of the job's equal parts has come")
     parser.add_argument("--stops-saving-while", help="this path exists")
     parser.add_argument("--checkpoint-bytes", type=int, default=300_000)
     parser.add_argument("--saves-only-in-attempt", type=int, default=0)

@@ -65,6 +65,11 @@ class JobsTest(BrowsingTest):
         self.browser.point_at("#heat-map", 20, 40)
         self.await_text("#tip", "m0 is idle")
 
+    def test_a_job_of_four_systems_is_not_as_far_as_its_furthest(self) -> None:
+        self.watch(2)
+        self.submit_held("--parts", 0.96, 0.6, 0.3, 0.18)
+        self.await_text("#jobs", "50%")
+
     def test_a_loss_has_its_reason_and_its_cost(self) -> None:
         self.watch(4)
         self.submit_audience()
