@@ -34,19 +34,21 @@ Proved<Op> unproved(const Factorization<Op>& lu, troth::team team) {
 
 bool holds(const Proved<Op>& proved) { return proved.holds(); }
 
-void require_digits(const Panel& columns) {
-  if (has_faint_column(columns)) throw troth::error("a column is so near zero that it may lose digits");
+// A plain solve is right down to the least normal number.
+void require_digits(const Panel& columns, bool with_margin = true) {
+  if (with_margin ? has_faint_column(columns) : has_faint_column(columns, std::numeric_limits<double>::min()))
+    throw troth::error("a column is so near zero that it may lose digits");
 }
 
 Solution<Number> accept(double tolerance, bool adjoint, Solution<Number> solution) {
   if (!solution.quality.meets(tolerance)) throw troth::error(past_tolerance);
-  if (adjoint) require_digits(solution.x);
+  require_digits(solution.x, adjoint);
   return solution;
 }
 
 troth::future<Solution<Number>> start_solve(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                             bool adjoint, const Panel& b) {
-  if (adjoint) require_digits(b);
+  require_digits(b, adjoint);
   return troth::spawn<accept>(
       proved.tolerance, adjoint,
       GivenOrder<Op>::start(proved, clusters, adjoint ? Verb::solve_adjoint : Verb::solve, b));

@@ -16,12 +16,12 @@ inline constexpr const char* lost_to_underflow =
 
 // No bound counts what subnormal numbers lose. The margin above them is for the operator's weights.
 template <class T>
-bool has_faint_column(const Matrix<T>& matrix) {
+bool has_faint_column(const Matrix<T>& matrix, double least = 1e-280) {
   for (Index j = 0; j < matrix.columns; ++j) {
     double largest = 0;
     for (const T entry : std::span(matrix.view().column(j).data, matrix.rows))
       largest = std::max({largest, std::abs(std::real(entry)), std::abs(std::imag(entry))});
-    if (largest > 0 && largest < 1e-280) return true;
+    if (largest > 0 && largest < least) return true;
   }
   return false;
 }

@@ -291,9 +291,9 @@ class Further(TableCase):
     def test_columns_that_would_lose_their_digits_are_refused(self) -> None:
         points = square(np.random.default_rng(3), 100)
         matrix = radial("exponential", points, 0.1, 1)
-        for word, scale in (("multiply", 1e-100), ("adjoint", 1e100)):
-            for size, entry in ((1, 1e-322), (scale, 1e-200)):
-                run = self.run_program(points, size * matrix, np.full((100, 1), entry), 1e-4, 16, 256, word)
+        for scale, *words in ((1e-100, "multiply"), (1e100, "adjoint"), (1e100,)):
+            for size, entry in ((1, 1e-319), (scale, 1e-221)):
+                run = self.run_program(points, size * matrix, np.full((100, 1), entry), 1e-4, 16, 256, *words)
                 self.assertNotEqual(run.returncode, 0)
                 self.assertIn("so near zero", run.stderr)
 
