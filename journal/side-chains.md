@@ -73,3 +73,14 @@ Commit 1e23f255 on a second set of 32 × 8, with seed 77003, in this order. Ever
 | 4e8ca06 | 179.6 | | 249 | 11,140 | 59.0 |
 
 **The target of 0.6 is missed.** The [last pairs](last-chain.md) gave 0.72 to 0.78. This set was quieter, and their fault in the seats is mended; the two causes were not separated.
+
+| The other runs on that set | |
+|---|---|
+| 65,536 unknowns, the first job of each version | 4.7 s; 4e8ca06 5.0 |
+| `medium`, in turn, once before the pairs and twice after | 15.0, 17.5, 16.1 s; StarPU 24.7, 33.6, 31.7; the tight executor 11.7, 12.4, 12.1 |
+| 131,072 unknowns with no hints | 25.7 s and 28 GB moved, against 7.6 s and 12 GB with hints: 3.4 times |
+| `tree-search --seconds 8` | 75.6% |
+| `wait-remote` on 8 machines, in turn | 7.8, 8.7 µs; 4e8ca06 21.7, 21.7 |
+
+One machine of 32 was destroyed 57 s into `tidewell`, in one run, which took 136.7 s. That is 16 s over the median of three calm runs, which themselves span 17 s. The target of 5 s is **missed**.
+The machine was given up 1.7 s after its last word, and every node ran again 0.9 s later. 7.4 million tasks were repeated.
