@@ -151,6 +151,29 @@ These ran on a quiet host of 32 cores. [An earlier entry](cost-of-a-loss.md) has
 - `bystander.py 48 4 2 1` gave 76, 132, 149 and 105 jobs on four cores of a busy host. It passes, but the host's load moved the counts more than the faults did.
 - With all 32 cores, `stragglers.py` gave 0.96 to 1.02. That means nothing, since the job ended before its fault began.
 
+### A second look at three misses
+
+Nothing was changed. Only the coordinator was run again.
+
+**Ten systems.** These floors are calculated. The job takes 7.1 s, machines are killed at 2.5, 7.5 and 12.5 s, and each is replaced 4 s later.
+
+| With no work repeated, and free moves | Seconds | Ratio |
+|---|---|---|
+| Ten systems take turns on the nine cores | 7.5 | 1.06 |
+| The lost one shares one survivor's core until the new machine comes | 9.1 | 1.28 |
+| It waits for that machine, as now | 11.1 | 1.56 |
+| Measured above | 14.1 to 14.9 | 1.99 to 2.10 |
+
+So the wait is the largest part, and no tuning reaches 1.3 while one system bears all of it. Of the other 3 to 3.8 s, up to 2.5 are repeated if the first cut, at 2 s, has not committed.
+The script prefers busy machines, so its later faults are likely to strike that same system. If they are silent, each adds 1.55 s for detection.
+
+**The coordinator** took 1.56 cores for 2,000 jobs, in one run under `perf` on eight cores of a very busy host. We expected its look at every job to lead, but that had 29% of the samples, and parsing messages had 37%.
+Across both, `malloc` had 50%, and waiting for libc's locks and waking their waiters 36%. So the threads that read the relays seem to contend for the allocator, which would also explain why more cores cost more.
+That is the thing to try first.
+
+**`long_task.py`** asks that checkpoints go on beside a task of 15 s, and there were 19. It also asks that the job end within 60 s while a machine is killed every 10 s.
+Its ring has no groups, so each loss restarts every process, and a running task is saved as not yet begun. That task never gets 15 s in a row.
+
 ## The shelved work on stealing
 
 Its heirs handed a begun system to a quicker machine, which moving a group now does. [The rest](../experiments/fewer-steals/README.md) was brought up to date and simulated.
