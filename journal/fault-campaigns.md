@@ -104,3 +104,19 @@ At first `medley` seemed to show inputs that were never copied again. The harnes
 
 A half-done `medium` kept its digest through `tests/cluster/giving_way/every_way.py`, run once on four busy cores. Two figures missed:
 a 33rd machine was in use after 11.1 s, not 10, and `scontrol requeue` repeated at least 83 of 2.5 million tasks, where Slurm's time limit repeated none. That assertion still fails.
+
+## The check repeated
+
+These ran at `fcafafae`, with seeds from 77100, on 16 busy cores. Later changes to the final cut's pause, a group's partners, an interrupted `up` and served columns are not covered.
+
+| Harness | Runs | Jobs | Requests | Faults | Runs that broke a promise |
+|---|---|---|---|---|---|
+| `troth-chaos`: `medley`, the named scenarios and `random` | 98 | 510 | 9,073 | 711 | 0 |
+| A separate recorder, with four clients | 4 | 703 | 5,045 | 78 | 1 |
+
+No run gave a wrong answer or lost anything, and no keeper crashed under `troth-chaos`. With seed 77101, the recorder's checker objected to the order in which jobs ran.
+That was not diagnosed or repeated, so it may be the queue's fault or the checker's.
+
+Of 242 cases that reproduce earlier findings, 221 pass, and the same 21 fail as at `9e53c13b`. Sixteen of those use commands whose rules have changed, and five predate features, three of them also missing a target.
+
+On a fresh clone, the README's demo and C++ program gave the right answers. Its Python loop was not run, since `pip` could not reach a package index.
