@@ -98,6 +98,7 @@ class Service {
     auto b = Matrix<T>::uninitialized(head.rows, head.columns);
     std::ranges::copy(body, b.bytes.mutable_data());
     if (!is_finite(b)) return refuse("an entry of the array is not finite");
+    if (has_faint_column(b)) return refuse("a column of the array is so near zero that it may lose digits");
     return troth::spawn<apply>(proved, proved.lu.matrix.op, clusters, verb, std::move(b));
   }
 
@@ -111,6 +112,7 @@ class Service {
     const auto& [x, quality] = solution;
     if (!quality.meets(tolerance)) return refusal(past_tolerance);
     if (!is_finite(x)) return refusal("an entry of the result is not finite");
+    if (has_faint_column(x)) return refusal("a column of the result is so near zero that it may lack digits");
     return letter_of({.rows = x.rows, .columns = x.columns, .error = quality.error}, x.bytes.span());
   }
 };
