@@ -13,3 +13,17 @@ No limit or assertion changed.
 | A port was chosen and closed, and any other test could be given it. | `reserve_port` holds it. |
 
 The first bug was slow to find because the logs of isolated keepers went with their disks. They are now kept.
+
+## What repeating the suite found
+
+Over 4,500 runs of single tests, up to 40 at once on 12 cores or more, gave nine failures.
+
+| Test | Cause | Outcome |
+|---|---|---|
+| `placement_retiring`, twice | A new coordinator forgot where nodes had died | Mended in the system |
+| `launching_slurm_Steps` | A keeper redirected to an empty address, and the wait for machines ended at one silent round | Mended in the system |
+| `keepers_stalled_up` | A keeper stopped when a stranger took its only peer's port | Mended in the system |
+| `keepers_founding` | An interrupted `up` did not wait for the keepers that it killed. This is inferred from their folders. | Mended in the system |
+| `keepers_site_stopped`, `cluster_real_jobs` | The fault could come before the state that it was aimed at | The tests wait for that state |
+| `launching_surroundings_test` | A process had died with its parent | The test allows that |
+| `placement_retiring` | A retiring coordinator was let go before its successor had found that no other machine could start a job | Open |
