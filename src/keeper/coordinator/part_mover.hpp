@@ -10,6 +10,12 @@
 
 namespace troth::keeper {
 
+// What is known of the checkpoint of a job that does not run.
+struct Shelter {
+  std::uint64_t version = 0;   // of the roster, when the machines were asked
+  std::vector<Names> holders;  // of each part
+};
+
 class PartMover {
  public:
   struct Charge {
