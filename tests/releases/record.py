@@ -1,10 +1,10 @@
 """Records what a release leaves on the disk, for test_releases.py. Usage, with that release's programs:
 
     export TROTH_BIN=RELEASE/build/bin PYTHONPATH=tests/cluster
-    python3 -B tests/releases/record.py PROGRAM tests/releases/VERSION
+    python3 -B tests/releases/record.py PROGRAM LATER_PROGRAM tests/releases/VERSION
 
-PROGRAM is program.cpp, compiled against that release with `-Os -s -Wl,--gc-sections`. To keep the archives small,
-link it with the shared libcrypto and libstdc++.
+Those are program.cpp and later_program.cpp, compiled against that release with `-Os -s -Wl,--gc-sections`. To keep
+the archives small, link them with the shared libcrypto and libstdc++.
 Each archive is a stopped cluster without its credentials, and what that release said about its jobs.
 """
 
@@ -13,14 +13,17 @@ import pathlib
 import shutil
 import sys
 import tarfile
+from typing import Callable
 
-from harness import ClusterTest
+from harness import ClusterTest, eventually
 from isolation import isolate
 
 HOME = pathlib.Path("/run/release")  # records name their paths, so the test unpacks in the same place
 ATTACHMENT = bytes(range(256)) * 20
 TEXTS = {"short": "hello \u00e9", "long": "0123456789" * 300}
 MACHINES = (1, 2, 3)  # the catalog is then a file, a mirror and etcd
+TOKENS = {job: f"the-secret-of-the-job-called-{job}" for job in ("talked", "talking", "deleted")}
+LARGE_MEBIBYTES = 70  # which makes segments
 
 
 class ReleaseCase(ClusterTest):
@@ -41,7 +44,7 @@ class Recorder(ReleaseCase):
     def submit_as(self, job: str, *arguments: object) -> str:
         return self.troth("submit", "--id", job, "--", self.program, *arguments).strip()
 
-    def record(self, program: pathlib.Path, machines: int, archive: pathlib.Path) -> None:
+    def begin(self, program: pathlib.Path, machines: int) -> None:
         self.settle_at_home()
         self.program = shutil.copy(program, HOME / "program")
         for name in ("TROTH_BIN", "TROTH_BUILD"):  # a job would keep them
@@ -49,13 +52,34 @@ class Recorder(ReleaseCase):
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
         (self.scratch / "attachment").write_bytes(ATTACHMENT)
         self.up(machines, "--memory", "1G")
+
+    def leave_jobs(self) -> None:
         self.wait(self.submit_as("short", "say", TEXTS["short"]))
         self.wait(self.submit_as("long", "say", TEXTS["long"], "attachment"))
         self.wait(self.submit_as("failed", "fail", "no pivot"), "failed")
         self.troth("cancel", self.submit_as("cancelled", "hold", self.release_file))
         self.await_checkpoint(self.submit_as("running", "hold", self.release_file))
         self.submit_as("queued", "say", "hello", "attachment")
-        said = {"jobs": self.status()["jobs"], "logs": self.troth("logs", "short")}
+
+    def leave_later_jobs(self) -> None:
+        for name in ("first", "second"):
+            (self.scratch / name).write_text(f"{name} ")
+        for job, mebibytes in (("talked", LARGE_MEBIBYTES), ("deleted", 0), ("talking", 1)):
+            self.troth("submit", "--id", job, "--env", f"TOKEN={TOKENS[job]}", "--", self.program, "talk", mebibytes)
+            self.troth("send", job, "first", "first")
+            if job != "talking":
+                self.troth("send", job, "second", "second")
+                self.wait(job)
+        self.troth("delete", "deleted")
+        eventually("it has answered", lambda: self.job("talking")["emitted_files"] == 1)
+        self.troth("hold", "talking")
+        self.submit_as("groups", "groups", self.release_file)
+        eventually("its groups have checkpoints", lambda: (self.job("groups")["groups"] or {})["checkpoints"] >= 6)
+        self.troth("hold", "groups")
+
+    def pack(self, archive: pathlib.Path) -> None:
+        jobs = self.status()["jobs"]
+        said = {"jobs": jobs, "logs": self.troth("logs", jobs[0]["id"])}
         self.troth("down")
 
         (HOME / "said.json").write_text(json.dumps(said))
@@ -65,11 +89,19 @@ class Recorder(ReleaseCase):
                 packed.add(HOME / name, name, filter=lambda each: None if each.name.endswith(unwanted) else each)
 
 
+def record(program: str, machines: int, leave: Callable[[Recorder], None], archive: pathlib.Path) -> None:
+    recorder = Recorder()
+    recorder.setUp()
+    recorder.begin(pathlib.Path(program), machines)
+    leave(recorder)
+    recorder.pack(archive)
+    recorder.doCleanups()
+    shutil.rmtree(recorder.scratch)
+
+
 if __name__ == "__main__":
     isolate()
+    folder = pathlib.Path(sys.argv[3])
     for count in MACHINES:
-        recorder = Recorder()
-        recorder.setUp()
-        recorder.record(pathlib.Path(sys.argv[1]), count, pathlib.Path(sys.argv[2]) / f"{count}.tar.xz")
-        recorder.doCleanups()
-        shutil.rmtree(recorder.scratch)
+        record(sys.argv[1], count, Recorder.leave_jobs, folder / f"{count}.tar.xz")
+    record(sys.argv[2], 3, Recorder.leave_later_jobs, folder / "later.tar.xz")

@@ -12,7 +12,7 @@ import unittest
 
 from harness import eventually
 from isolation import isolate
-from record import ATTACHMENT, HOME, TEXTS, ReleaseCase
+from record import ATTACHMENT, HOME, LARGE_MEBIBYTES, TEXTS, TOKENS, ReleaseCase
 from site_etcd import SiteEtcd
 
 HERE = pathlib.Path(__file__).resolve().parent
@@ -46,6 +46,10 @@ class ReleasesTest(ReleaseCase):
             inodes = {"folder_inode": machine.stat().st_ino, "lock_inode": lock.stat().st_ino}
             lock.write_text(json.dumps({**json.loads(note), **inodes}))
 
+    def notes_its_home(self) -> bool:
+        """Such a release's folder is started just as it was left, with --restored."""
+        return "home" in json.loads((self.folder("m0") / "keeper.json").read_text())
+
     def give_credentials(self) -> None:
         """No key is kept in the repository. So the cluster gets new ones, and its files their cluster's id."""
         if not (self.dir / "credentials").exists():
@@ -54,7 +58,8 @@ class ReleasesTest(ReleaseCase):
         new_id = hashlib.sha256(authority).hexdigest()[:16].encode()
         for machine in (self.dir / "machines").iterdir():
             shutil.copytree(self.dir / "credentials", machine / "credentials")
-            self.pass_for_the_original(machine)
+            if not self.notes_its_home():
+                self.pass_for_the_original(machine)
             for file in (*machine.glob("catalog/records*"), *machine.glob("catalog/peers")):
                 heading, rest = file.read_bytes()[16:].split(b"\n", 1)
                 covered = heading[:-16] + new_id + b"\n" + rest
@@ -69,7 +74,7 @@ class ReleasesTest(ReleaseCase):
     def assert_opens(self, archive: pathlib.Path, resumed_result: str = "hello") -> None:
         self.unpack(archive)
         said = json.loads((HOME / "said.json").read_text())
-        self.troth("up")
+        self.troth("up", *["--restored"] * self.notes_its_home())
 
         self.assertEqual([job["id"] for job in self.status()["jobs"]], [job["id"] for job in said["jobs"]])
         for then in said["jobs"]:
@@ -132,6 +137,43 @@ class ReleasesTest(ReleaseCase):
 
     def test_4e8ca06_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "4e8ca06/3.tar.xz", HELD_SUM)
+
+    def test_180993d5_with_its_catalog_in_a_file(self) -> None:
+        self.assert_opens(HERE / "180993d5/1.tar.xz", HELD_SUM)
+
+    def test_180993d5_with_a_mirrored_catalog(self) -> None:
+        self.assert_opens(HERE / "180993d5/2.tar.xz", HELD_SUM)
+
+    def test_180993d5_with_its_catalog_in_etcd(self) -> None:
+        self.assert_opens(HERE / "180993d5/3.tar.xz", HELD_SUM)
+
+    def assert_has_talked(self, job: str, mebibytes: int) -> None:
+        out = self.scratch / "out"
+        self.assertEqual(self.troth("result", job, "--out", out), "first second \n")
+        letters = "".join(chr(ord("a") + each % 26) * (1 << 20) for each in range(mebibytes))
+        self.assertTrue((out / "letters").read_text() == letters)
+        self.assertEqual(
+            {file.name: file.read_text() for file in out.glob("reply-*")},
+            {"reply-first": f"first {TOKENS[job]}", "reply-second": f"first second {TOKENS[job]}"},
+        )
+        shutil.rmtree(out)
+
+    def test_180993d5_with_mail_segments_variables_and_groups(self) -> None:
+        self.unpack(HERE / "180993d5/later.tar.xz")
+        self.assert_has_talked("talked", LARGE_MEBIBYTES)
+        self.troth("up", "--restored")
+        (self.scratch / "second").write_text("second ")
+        self.troth("send", "talking", "second", "second")
+        self.release()
+        for job in ("talking", "groups"):
+            self.troth("resume", job)
+            report = self.wait(job)
+            self.assertGreater(report["restored_tasks"], 0)
+        self.assertEqual(report["result"], "11")
+        for command in ("status", "down"):
+            self.troth(command)
+            self.assert_has_talked("talked", LARGE_MEBIBYTES)
+            self.assert_has_talked("talking", 1)
 
     def test_a_backup_of_an_earlier_release_is_asked_what_it_is(self) -> None:
         self.unpack(HERE / "0.1.0/2.tar.xz")
