@@ -35,6 +35,10 @@ void RestartPolicy::note_checkpoint() {
   false_starts_ = 0;
 }
 
+std::string RestartPolicy::judge_stillness(const launch::Stillness& seen, Instant now) {
+  return stuck_.judge(seen, now);
+}
+
 RestartPolicy::Decision RestartPolicy::decide(const Facts& facts) {
   const Trouble trouble = facts.findings.empty() ? Trouble::none : facts.findings.front().verdict.trouble;
   // The fault may have come from another machine's damaged copy of the program or an input.

@@ -9,6 +9,7 @@
 
 #include "control/policy.hpp"
 #include "keeper/coordinator/placement.hpp"
+#include "keeper/coordinator/stuck_watch.hpp"
 
 namespace troth::keeper {
 
@@ -62,6 +63,8 @@ class RestartPolicy {
   RestartPolicy(JobRecord& record, Placement& placement);
 
   [[nodiscard]] Decision decide(const Facts& facts);
+  // As StuckWatch::judge().
+  [[nodiscard]] std::string judge_stillness(const launch::Stillness& seen, Instant now);
   void note_attempt() { complained_at_.reset(); }
   void note_checkpoint();
   [[nodiscard]] bool has_had_false_start() const { return false_starts_ > 0; }
@@ -78,6 +81,7 @@ class RestartPolicy {
 
   JobRecord& record_;
   Placement& placement_;
+  StuckWatch stuck_;
   std::optional<Instant> complained_at_;  // in this attempt
   std::vector<Complaint> complaints_;     // the latest few, of earlier ones
   unsigned false_starts_ = 0;             // attempts in a row that a machine was unfit for

@@ -1,0 +1,51 @@
+// Decides when the attempt of a job or group is stopped for a task that shows no progress.
+//
+// Nothing tells a read from a hung mount from one that is about to return. So a wrong guess must cost little:
+// it stops no long computation, no other job hears of it, and each stop makes the next wait longer.
+// journal/long-and-stuck-tasks.md has the alternatives.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "base/seconds.hpp"
+#include "launch/stillness.hpp"
+
+namespace troth::keeper {
+
+class StuckWatch {
+ public:
+  // Call it all through an attempt. Returns why that must stop, or "".
+  [[nodiscard]] std::string judge(const launch::Stillness& seen, Instant now) {
+    if (seen.any_stirs || seen.seconds == 0) stirred_at_ = now;
+    const Duration waited = to_duration(seen.seconds);
+    const bool holds_all_up = std::min(waited, now - stirred_at_) >= patience_;
+    if (!holds_all_up && (waited < patience_ * ratio_while_any_stirs || seen.any_long_at_work)) return "";
+    patience_ *= growth;
+    shunned_until_[seen.machine] = now + ratio_of_absence * waited;
+    return fmt::format("on {}, the task of {} is stuck or slow: it has shown no progress for {:.0f} s",
+                       seen.machine, seen.task, seen.seconds);
+  }
+
+  // The machines to do without, if there are others.
+  [[nodiscard]] std::set<std::string> shunned(Instant now) const {
+    std::set<std::string> machines;
+    for (const auto& [machine, until] : shunned_until_) {
+      if (now < until) machines.insert(machine);
+    }
+    return machines;
+  }
+
+ private:
+  static constexpr int growth = 4;
+  static constexpr int ratio_while_any_stirs = 30;
+  static constexpr int ratio_of_absence = 30;
+
+  Duration patience_ = std::chrono::seconds(10);
+  Instant stirred_at_;
+  std::map<std::string, Instant> shunned_until_;
+};
+
+}  // namespace troth::keeper
