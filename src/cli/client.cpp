@@ -88,6 +88,16 @@ std::string cluster_of(const fs::path& dir) {
   return ids.empty() ? "" : std::ranges::max(ids, {}, [&](const std::string& id) { return ids.count(id); });
 }
 
+// See keeper/coordinator/permits.hpp.
+Json call_with_permit(Connection& coordinator, const std::string& type, Json request) {
+  Json answer{{"permit", keeper::Stamp()}};
+  while (answer.contains("permit")) {
+    request["permit"] = answer["permit"];
+    answer = coordinator.call(type, request);
+  }
+  return answer;
+}
+
 }  // namespace
 
 void write_remark(std::string_view text) {
@@ -271,7 +281,7 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
       }
       const std::optional<Json> put_off = may_be_copy_ ? refuse_if_copy() : std::nullopt;
       ++doubts_;
-      Json answer = put_off ? *put_off : connection_->call(type, request);
+      Json answer = put_off ? *put_off : call_with_permit(*connection_, type, request);
       round.any_listening = has_answered_ = true;
       if (answer.contains("again")) {
         round.again = std::move(answer);

@@ -123,6 +123,20 @@ class Lifetime {
     };
   }
 
+  // Runs `work` on a new thread. Exactly one of the others follows, as if bound: `then` with its value, or
+  // `otherwise` with the text of its error.
+  template <typename Work, typename Then, typename Otherwise>
+  void offload(Work work, Then then, Otherwise otherwise) const {
+    in_background(
+        [work = std::move(work), succeed = bind(std::move(then)), fail = bind(std::move(otherwise))] {
+          try {
+            succeed(work());
+          } catch (const std::exception& error) {
+            fail(std::string(error.what()));
+          }
+        });
+  }
+
  private:
   Loop& loop_;
   std::shared_ptr<int> token_ = std::make_shared<int>();

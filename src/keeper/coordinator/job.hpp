@@ -25,6 +25,8 @@ namespace troth::keeper {
 inline constexpr const char* stopped_to_grow = "more machines can join";
 inline constexpr const char* stopped_to_narrow = "it leaves its machines to its groups";
 
+class Account;
+
 class Job {
  public:
   // `accepted` says whether the record came from the catalog.
@@ -89,6 +91,8 @@ class Job {
   [[nodiscard]] bool begin_deletion() { return ended() && writes_ == 0 && !std::exchange(deleting_, true); }
   [[nodiscard]] bool is_being_deleted() const { return deleting_; }
   [[nodiscard]] bool repairing() const;
+  // Enters all that it needs of machines; in job_needs.cpp.
+  void list_needs(Account& account);
   // As the catalog has them.
   [[nodiscard]] std::vector<KeptFile> kept_files() const;
   [[nodiscard]] bool keeps(const std::string& hash) const;
@@ -144,6 +148,7 @@ class Job {
   [[nodiscard]] JobCrew::Look crew_look() const;
   [[nodiscard]] Names own_machines() const;  // the attempt's and the crew's
   void tend_crew();
+  void review_crew();  // the part of that which never stops the attempt
   void publish_crew();
   void bid_for_crew(Bid& bid, const Fleet& fleet, const SharedNames& usual);
   // Returns whether that is enough, so that the attempt can go on.
@@ -230,6 +235,7 @@ class Job {
   Instant latest_began_ = Instant::min();  // or the least, if an earlier coordinator began it
   Names latest_;                           // the machines of the latest attempt
   Names checkpointed_on_;                  // the machines that may have parts of the latest checkpoint
+  Shelter shelter_;
   Placement placement_;
   RestartPolicy restarts_{record_, placement_};
   JobCrew crew_;

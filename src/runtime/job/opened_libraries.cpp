@@ -1,16 +1,16 @@
 #include "runtime/job/opened_libraries.hpp"
 
-#include <fmt/format.h>
-
 #include <set>
 #include <utility>
+
+#include "launch/library_copies.hpp"
 
 namespace troth::runtime {
 namespace {
 
 enum class LibraryEntry : std::uint8_t { copy, request };
 
-std::string file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+std::string file_name(const std::string& path) { return launch::LibraryCopy{path, {}, {}}.name(); }
 
 }  // namespace
 
@@ -30,28 +30,14 @@ void OpenedLibraries::mark_namesakes() {
   for (auto& [copy, use] : uses_) use.has_namesake = paths[file_name(copy.first)].size() > 1;
 }
 
-std::string OpenedLibraries::conflict() const {
-  const std::string cause = cause_of_conflict();
-  return cause.empty() ? "" : "the root's promise cannot be set: " + cause;
+launch::LibraryCopies OpenedLibraries::list() const {
+  launch::LibraryCopies all;
+  for (const auto& [copy, use] : uses_)
+    all.push_back({copy.first, copy.second, use.machine, use.has_namesake});
+  return all;
 }
 
-std::string OpenedLibraries::cause_of_conflict() const {
-  std::set<std::string> ambiguous;
-  for (const auto& [copy, use] : uses_) {
-    if (use.has_namesake) ambiguous.insert(file_name(copy.first));
-  }
-  std::map<std::string, std::pair<std::string, std::string>> first;  // a build, and where it was found
-  for (const auto& [copy, use] : uses_) {
-    const auto& [path, build] = copy;
-    const std::string name = file_name(path);
-    const std::string place = fmt::format("{} has {} ({})", use.machine, path, build);
-    const auto& other = first.try_emplace(ambiguous.contains(name) ? path : name, build, place).first->second;
-    if (other.first == build) continue;
-    return fmt::format("tasks opened copies of {} that may round differently: {}, and {}", name, other.second,
-                       place);
-  }
-  return "";
-}
+std::string OpenedLibraries::conflict() const { return launch::library_conflict(list()); }
 
 std::vector<std::pair<std::string, std::string>> OpenedLibraries::copies() const {
   std::vector<std::pair<std::string, std::string>> all;

@@ -9,6 +9,10 @@
 
 #include "runtime/domain/bytes.hpp"
 
+namespace troth::launch {
+struct LibraryCopy;
+}  // namespace troth::launch
+
 namespace troth::runtime {
 
 // A call of dlopen().
@@ -29,6 +33,7 @@ class OpenedLibraries {
   void mark_namesakes();
   // The job's error if two copies of a library differ, or else "".
   [[nodiscard]] std::string conflict() const;
+  [[nodiscard]] std::vector<launch::LibraryCopy> list() const;
   // Each is a path and a build.
   [[nodiscard]] std::vector<std::pair<std::string, std::string>> copies() const;
   [[nodiscard]] const std::set<LibraryRequest>& requests() const { return requests_; }
@@ -42,8 +47,6 @@ class OpenedLibraries {
     std::string machine;  // one of those that opened it
     bool has_namesake = false;
   };
-
-  [[nodiscard]] std::string cause_of_conflict() const;
 
   std::map<std::pair<std::string, std::string>, Use> uses_;  // by path and build
   std::set<LibraryRequest> requests_;
