@@ -291,6 +291,7 @@ void merge(Tally& into, const Tally& other) {
   into.work_seconds += other.work_seconds;
   into.fraction = std::max(into.fraction, other.fraction);
   into.parts.include(other.parts);
+  into.stillness.include(other.stillness);
   into.longest_task_seconds = std::max(into.longest_task_seconds, other.longest_task_seconds);
   if (into.note.empty()) into.note = other.note;
   into.histories_would_fit |= other.histories_would_fit;

@@ -17,6 +17,8 @@
 #include <vector>
 
 #include "launch/launch.hpp"
+#include "launch/library_copies.hpp"
+#include "launch/stillness.hpp"
 
 #define TROTH_JSON NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
 
@@ -169,6 +171,18 @@ struct KeptFile {
 };
 TROTH_JSON(KeptFile, blobs, copies, lacking)
 
+// A job's "result_copies". A `path` is a file only if that has the whole result, so that nobody saves a head
+// in its place.
+inline Json list_result_copies(const std::vector<Copy>& copies, bool is_segmented) {
+  Json list = copies;
+  if (!is_segmented) return list;
+  for (Json& copy : list) {
+    const std::string head = copy.at("path");
+    copy.update({{"head", head}, {"path", head.substr(0, head.rfind('/'))}});
+  }
+  return list;
+}
+
 // A job's "result_segments", as clients get them.
 inline Json list_segments(const std::vector<KeptFile>& segments) {
   Json list = Json::array();
@@ -308,10 +322,11 @@ struct Order {
   bool is_trunk = false;        // it may have groups
   bool has_emitted = false;     // in an earlier attempt
   std::uint32_t job_width = 1;  // as in a Launch
-  // These three are for a group, whose order each machine makes for itself.
-  Names bundles;                  // as in a Launch
-  std::uint64_t bytes_taken = 0;  // of the budget, by the trunk
-  std::string relay;              // an address from which its first machine gets the program, or ""
+  // These four are for a group, whose order each machine makes for itself.
+  Names bundles;                          // as in a Launch
+  std::uint64_t bytes_taken = 0;          // of the budget, by the trunk
+  std::string relay;                      // an address from which its first machine gets the program, or ""
+  launch::LibraryCopies trunk_libraries;  // with which its arguments were computed
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because, is_trunk, gave_way, whereabouts, job_width, has_emitted)
@@ -474,11 +489,12 @@ struct Tally {
   GroupTally groups;
   std::int64_t final_epoch = -1;    // cuts from this one on began after the latest pause did
   std::int64_t passing_epoch = -1;  // the latest that saved a running task as not yet begun
+  launch::Stillness stillness{};
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, parts, note, epoch, safe, failed_epoch, uncopied_epoch,
            histories_would_fit, histories_would_not_fit, groups, final_epoch, passing_epoch,
-           longest_task_seconds)
+           longest_task_seconds, stillness)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

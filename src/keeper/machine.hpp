@@ -15,6 +15,8 @@
 
 namespace troth::keeper {
 
+class AttemptAudit;
+
 struct Machine {
   Member self;
   Config config;
@@ -33,15 +35,16 @@ struct Machine {
   LeaderHint leader_hint;
   Loop loop;
   ProcessGroups groups;
-  std::array<SerialQueue, 8> spawners;   // a node dies with the thread that started it, so these last
-  SerialQueue janitor;                   // deletes files
-  std::atomic<bool> abstaining = false;  // it will not coordinate, whatever the catalog says
-  std::atomic<bool> leaves = false;      // so it coordinates only if no other does
-  std::atomic<bool> restarts = false;    // once its loop has stopped
-  bool rekeyed = false;                  // see RunOptions
-  std::uint64_t generation = 0;          // of the credentials that it runs with
-  std::atomic<bool> locked_out = false;  // the last coordinator had a later one
-  std::set<std::uint16_t> etcd_ports;    // set once, before any job; no node may listen there
+  std::array<SerialQueue, 8> spawners;          // a node dies with the thread that started it, so these last
+  SerialQueue janitor;                          // deletes files
+  std::atomic<bool> abstaining = false;         // it will not coordinate, whatever the catalog says
+  std::atomic<bool> leaves = false;             // so it coordinates only if no other does
+  std::atomic<bool> restarts = false;           // once its loop has stopped
+  bool rekeyed = false;                         // see RunOptions
+  std::uint64_t generation = 0;                 // of the credentials that it runs with
+  std::atomic<bool> locked_out = false;         // the last coordinator had a later one
+  std::set<std::uint16_t> etcd_ports;           // set once, before any job; no node may listen there
+  std::map<std::string, AttemptAudit*> audits;  // by the attempt's token; the loop's
 
   [[nodiscard]] bool joins_others() const {
     return config.join.size() > 1 || (config.join.size() == 1 && first_join != FirstJoin::itself);

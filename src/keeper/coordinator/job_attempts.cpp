@@ -117,7 +117,10 @@ void Job::drive() {
   if (current_->signal.paused) waiting_ = "saving its work, since " + demand().value_or(Demand()).reason;
 
   const Share& root = *run.share_of(0);
-  if (root.result.hash.empty()) return settle_checkpoint();
+  if (root.result.hash.empty()) {
+    const std::string stuck = restarts_.judge_stillness(current_->tally.stillness, now());
+    return stuck.empty() ? settle_checkpoint() : stop(stuck);
+  }
   current_->signal.finishing = true;
   current_->figures = root.figures;
   publish(signal_prefix, current_->signal);

@@ -12,10 +12,11 @@ namespace troth::keeper {
 struct Bundle {
   Blob tasks;
   Blob values;
+  launch::LibraryCopies libraries{};  // that the trunk had opened
 
   [[nodiscard]] std::string key() const { return tasks.hash + values.hash; }
 };
-TROTH_JSON(Bundle, tasks, values)
+TROTH_JSON(Bundle, tasks, values, libraries)
 
 // It goes to the machines that run the group, and to those that hold or are to hold its checkpoint.
 struct GroupOrder {
