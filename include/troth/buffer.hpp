@@ -90,11 +90,15 @@ class buffer {
 
   // Returns a new reference to the contents. If the buffer is `given_up`, so are the pointers into it.
   detail::Slice share(bool given_up) const {
-    if (state() >= State::exposed && !given_up) {
-      set(State::snapshotted);
-      return detail::share_snapshot(slice_, snapshot_);
+    const bool stays_exposed = state() >= State::exposed && !given_up;
+    if (state() >= State::fresh) set(stays_exposed ? State::snapshotted : State::frozen);
+    if (detail::MutableElement<T> && !empty()) {
+      detail::Block* unshared = nullptr;
+      const detail::Slice copy = detail::share_snapshot(slice_, unshared);
+      detail::release(unshared);
+      return copy;
     }
-    if (state() >= State::fresh) set(State::frozen);
+    if (stays_exposed) return detail::share_snapshot(slice_, snapshot_);
     if (slice_.owner != nullptr) slice_.owner->references.fetch_add(1, std::memory_order_relaxed);
     return slice_;
   }

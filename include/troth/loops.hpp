@@ -96,9 +96,10 @@ struct [[gnu::visibility("hidden")]] Loop {
  private:
   template <class Total>
   struct Work {
-    static constexpr bool gives_futures = holds<Any<future>, Results>;
+    static constexpr bool gives_futures = MayHoldFutures<Results>;
 
     static Total total_of(Results results) {
+      detail::end_calls(results);
       if constexpr (std::is_same_v<Total, Results>) {
         return results;
       } else {
@@ -135,6 +136,10 @@ struct [[gnu::visibility("hidden")]] Loop {
     return results;
   }
 
+  [[TROTH_ONE_COPY]] static Result call(std::int64_t index, const Shared&... shared) {
+    return Body(static_cast<Index>(index), static_cast<ForOneCall<Shared>>(shared)...);
+  }
+
   [[gnu::noinline]] static void append(Results& results, std::int64_t begin, std::int64_t end,
                                        const Shared&... shared) {
     if (detail::writes_nothing<Body, Index, const Shared&...>() &&
@@ -155,7 +160,7 @@ struct [[gnu::visibility("hidden")]] Loop {
       Result* out = std::to_address(results.end()) - (end - begin);
       for (std::int64_t index = begin; index < end; ++index) {
         detail::settle(index);
-        *out++ = Body(static_cast<Index>(index), shared...);
+        *out++ = call(index, shared...);
       }
     } else {
       for (std::int64_t index = begin; index < end; ++index) append_one(results, index, shared...);
@@ -170,9 +175,9 @@ struct [[gnu::visibility("hidden")]] Loop {
   static void append_one([[maybe_unused]] Results& results, std::int64_t index, const Shared&... shared) {
     detail::settle(index);
     if constexpr (std::is_void_v<Result>) {
-      Body(static_cast<Index>(index), shared...);
+      call(index, shared...);
     } else {
-      results.push_back(Body(static_cast<Index>(index), shared...));
+      results.push_back(call(index, shared...));
     }
   }
 };
@@ -260,7 +265,8 @@ struct [[gnu::visibility("hidden")]] Reduction {
 
  private:
   friend Halving<Reduction, Total, Shared...>;
-  static constexpr bool gives_futures = holds<Any<future>, Total>;
+  static constexpr bool gives_futures = MayHoldFutures<Total>;
+  using Operand = std::conditional_t<Scalar<Total>, Total, Total&&>;
   // Trees of this many terms, up to twice as many, are written out with no branch.
   static constexpr std::int64_t least_unrolled = 8;
 
@@ -278,7 +284,9 @@ struct [[gnu::visibility("hidden")]] Reduction {
   }
   [[gnu::noinline]] static Total join(Total left, Total right) {
     detail::begin_call(left, right);
-    return combine(std::move(left), std::move(right));
+    Total total = combine(std::move(left), std::move(right));
+    detail::end_calls(total);
+    return total;
   }
   static future<Total> merge(std::int64_t end, LoopPace& pace, const auto& leave, const auto& join_later,
                              const Shared&... shared) {
@@ -305,15 +313,18 @@ struct [[gnu::visibility("hidden")]] Reduction {
     return future_of(walk(walk, pace.next(), end));
   }
 
-  static Total combine(Total&& left, Total&& right) {
-    Total total = Combine(std::move(left), std::move(right));
-    detail::settle(total);
-    return total;
+  [[TROTH_ONE_COPY]] static Total term(std::int64_t index, const Shared&... shared) {
+    return Term(static_cast<Index>(index), static_cast<ForOneCall<Shared>>(shared)...);
+  }
+  [[TROTH_ONE_COPY]] static Total combine(Operand left, Operand right) {
+    return Combine(std::move(left), std::move(right));
   }
   static Total one_by_one(std::int64_t begin, std::int64_t end, const Shared&... shared) {
     if (end - begin == 1) {
       detail::begin_call(begin);
-      return unrolled<1>(begin, shared...);
+      Total total = unrolled<1>(begin, shared...);
+      detail::end_calls(total);
+      return total;
     }
     Total left = one_by_one(begin, middle_of(begin, end), shared...);
     return join(std::move(left), one_by_one(middle_of(begin, end), end, shared...));
@@ -334,9 +345,9 @@ struct [[gnu::visibility("hidden")]] Reduction {
   static Total unrolled(std::int64_t begin, const Shared&... shared) {
     if constexpr (Count == 1) {
       detail::settle(begin);
-      Total term = Term(static_cast<Index>(begin), shared...);
-      detail::settle(term);
-      return term;
+      Total total = term(begin, shared...);
+      detail::settle(total);
+      return total;
     } else {
       Total left = unrolled<Count / 2>(begin, shared...);
       return combine(std::move(left), unrolled<Count - Count / 2>(begin + Count / 2, shared...));

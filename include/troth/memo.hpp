@@ -64,6 +64,8 @@ class memo {
 
 template <>
 struct value_traits<memo> {
+  static constexpr bool shareable = true;
+
   static auto save(const memo& from) { return std::tie(from.table_); }
   static memo load(detail::Table table) { return memo(std::move(table)); }
 };

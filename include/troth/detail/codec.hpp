@@ -536,7 +536,11 @@ T decode_exactly(Reader& reader) {
   } else if constexpr (is_a<T, promise>) {
     return reader.promise<T>();
   } else if constexpr (is_a<T, buffer>) {
-    return reader.buffer<T>();
+    if constexpr (MutableElement<typename T::value_type>) {
+      return static_cast<const T&>(reader.buffer<T>());  // a copy
+    } else {
+      return reader.buffer<T>();
+    }
   } else if constexpr (is_a<T, any>) {
     return T::read(reader);
   } else if constexpr (Sequence<T>) {

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "troth/detail/loop_calls.hpp"
 #include "troth/spawn.hpp"
 
 namespace troth::detail {
@@ -84,10 +85,12 @@ struct [[gnu::visibility("hidden")]] Halving {
     constexpr std::int64_t usual_tasks = 4096;
     constexpr std::int64_t least_strides = 64;
     const std::int64_t count = std::max(begin, end) - begin;
-    LoopPart all{begin, begin + count, grain > 0 ? grain : 1 + count / usual_tasks, 1 + count / least_strides,
-                 plan_loop()};
+    // Which calls share a task must then follow from the range alone.
+    constexpr bool has_fixed_tasks = (JoinsCalls<Shared> || ...);
+    LoopPart all{begin, begin + count, grain > 0 && !has_fixed_tasks ? grain : 1 + count / usual_tasks,
+                 1 + count / least_strides, plan_loop()};
     // The names of what a call spawns follow from its task's.
-    if (grain > 0 || Work::gives_futures) all.loop.most_merged = 0;
+    if (grain > 0 || has_fixed_tasks || Work::gives_futures) all.loop.most_merged = 0;
     return halve(all, shared...);
   }
 

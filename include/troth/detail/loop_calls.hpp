@@ -1,12 +1,33 @@
-// Each call in a loop starts in the floating-point mode that a task does, so that the grain changes nothing.
+// What keeps the grain and the clock from changing the result of a call in a loop.
 //
-// Setting that mode costs ten times as much as a simple term. So calls that write no memory go without, and
-// are made again with it if the mode or its flags then turn out to have changed. See journal/loops.md.
+// Its code exists once. A compiler may order the arithmetic of each copy in its own way, and even with no
+// options that decides which of two NaNs comes out.
+//
+// It starts in the floating-point mode that a task does. Setting that costs ten times as much as a simple
+// term. So calls that write no memory go without, and are made again with it if the mode or its flags then
+// turn out to have changed. See journal/loops.md.
 #pragma once
 
-#include "troth/detail/calls.hpp"
+#include "troth/detail/sharing.hpp"
+
+#ifdef __clang__
+#define TROTH_ONE_COPY gnu::noinline
+#else
+#define TROTH_ONE_COPY gnu::noipa
+#endif
 
 namespace troth::detail {
+
+// A call may change such an argument, and a copy costs little.
+template <class T>
+concept CopiedForEachCall =
+    holds<AnyChangeable, T> && std::is_trivially_copy_constructible_v<T> && sizeof(T) < least_shared_bytes;
+template <class T>
+using ForOneCall = std::conditional_t<CopiedForEachCall<T>, const T, const T&>;
+
+// A call may see what the earlier calls of its task did to such an argument.
+template <class T>
+concept JoinsCalls = holds<AnyChangeable, T> && !CopiedForEachCall<T>;
 
 // The compiler must finish computing the value before this, and cannot use it until after. So it cannot
 // fuse or regroup the arithmetic of two calls, whatever its options allow.
@@ -27,6 +48,12 @@ void begin_call(Values&... operands) {
   reset_float_mode();
 }
 
+// For results that are about to be encoded. Their hooks must not meet the mode that the last call left.
+template <class T>
+void end_calls(T& results) {
+  if constexpr (HasOwnCode<T>) detail::begin_call(results);
+}
+
 // Whether the calls since begin_call(), which gave `results`, each began in that mode too.
 template <class T>
 bool ends_unchanged(T& results) {
@@ -44,7 +71,7 @@ template <class T>
 // knows that a byte which could be any other is unchanged after a call. The call is never made.
 template <auto Function, class... Operands>
 [[gnu::noinline]] bool writes_nothing() {
-#if defined(__clang__) && !defined(__FAST_MATH__)
+#ifdef __clang__
   return [](std::remove_reference_t<Operands>*... operands) {
     char mark = 0;
     char* const any_byte = detail::unknown_to_compiler(&mark);
@@ -54,8 +81,7 @@ template <auto Function, class... Operands>
     return __builtin_constant_p(*any_byte) != 0;
   }(detail::unknown_to_compiler<std::remove_reference_t<Operands>*>(nullptr)...);
 #else
-  // GCC would answer for the path with no call. With -ffast-math, two copies of a function may round
-  // differently.
+  // GCC would answer for the path with no call.
   return false;
 #endif
 }

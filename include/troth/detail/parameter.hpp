@@ -16,6 +16,17 @@ namespace troth::detail {
 template <class T>
 concept Viewable = Saved<T> && requires { typename value_traits<T>::view; };
 
+// What decoding does to the floating-point mode and flags must not show, since a shared copy needs none.
+template <class T>
+struct Decoding {
+  Decoding() = default;
+  Decoding(const Decoding&) = delete;
+  Decoding& operator=(const Decoding&) = delete;
+  ~Decoding() {
+    if constexpr (HasOwnCode<T>) reset_float_mode();
+  }
+};
+
 class ArgumentReader {
  public:
   explicit ArgumentReader(Invocation call) : reader_(*call.arguments, true), inputs_(call.inputs) {}
@@ -24,6 +35,7 @@ class ArgumentReader {
   [[gnu::always_inline]] auto next() {
     using T = std::remove_cvref_t<Parameter>;
     constexpr bool borrows = std::is_lvalue_reference_v<Parameter> && !InCoroutine;
+    const Decoding<T> decoding;
     reader_.set_borrowing(borrows);
     const auto passing = decode<Passing>(reader_);
     if constexpr (borrows && Viewable<T>) {

@@ -6,6 +6,10 @@
 
 #include "troth/spawn.hpp"
 
+namespace troth {
+class memo;
+}
+
 namespace troth::detail {
 
 // One value's text, with gaps for the values of its futures.
@@ -65,6 +69,8 @@ void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& desce
     value ? item(*value) : item(std::string("none"));
   } else if constexpr (is_a<T, std::variant>) {
     std::visit(item, value);
+  } else if constexpr (std::is_same_v<T, memo>) {
+    out.text += "memo";  // its futures are set only once it has gone
   } else if constexpr (AsBytes<T>) {
     static_assert(misused<T>,
                   "troth: a type declared as_bytes has no text, so it cannot be in the job's result");

@@ -26,6 +26,8 @@ struct AnyChangeable {
       return DescriptionOf<T>::has_mutable;
     } else if constexpr (Declared<T>) {
       return !requires { requires value_traits<T>::shareable; };
+    } else if constexpr (is_a<T, buffer>) {
+      return MutableElement<typename T::value_type>;
     } else {
       return is_a<T, any>;
     }
@@ -33,6 +35,13 @@ struct AnyChangeable {
   template <class T>
   static constexpr bool passes = test<T>();
 };
+
+// Encoding or decoding it may run the program's hooks or comparisons.
+template <class T>
+concept HasOwnCode = holds<AnySaved, T> || holds<AnySorted, T> || holds<Any<any>, T>;
+
+template <class T>
+concept MayHoldFutures = holds<Any<future>, T> || holds<Any<any>, T>;
 
 template <class T>
 concept HoldsReferences = holds<Any<future>, T> || holds<Any<buffer>, T>;
@@ -61,15 +70,17 @@ concept Shareable =
     (holds<AnyContainer, T> || sizeof(T) >= least_shared_bytes) && !holds<AnyChangeable, T> &&
     !holds<Any<promise>, T> && !(holds<AnySaved, T> && HoldsReferences<T>)&&!holds<AnyCopiedByMoving, T>;
 
-// Gives the any that T's encoding begins with, if the rest is flat or buffers. That alone can then tell
-// whether a T may be shared.
+// Gives the any that T's encoding begins with, if the rest is flat or buffers, and no reader can change it.
+// That alone can then tell whether a T may be shared.
 template <class T>
 auto leading_any() {
   if constexpr (is_a<T, any>) {
     return std::type_identity<T>{};
   } else if constexpr (Struct<T> && holds<Any<any>, T>) {
     return []<class First, class... Rest>(TypeList<First, Rest...>) {
-      if constexpr (((is_flat<Rest>() || is_a<Rest, buffer>)&&...)) return leading_any<First>();
+      if constexpr (!AnyChangeable::passes<T> && std::is_nothrow_move_constructible_v<T> &&
+                    (((is_a<Rest, buffer> || is_flat<Rest>()) && !holds<AnyChangeable, Rest>)&&...))
+        return leading_any<First>();
     }(MemberTypes<T>{});
   }
 }

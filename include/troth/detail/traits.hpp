@@ -195,39 +195,45 @@ consteval bool is_dense() {
   return false;
 }
 
-template <class T>
+template <class T, bool MayBeMutable = true>
 consteval bool is_plain();
 
-template <class... Types>
+template <bool MayBeMutable, class... Types>
 consteval bool are_plain(TypeList<Types...>) {
-  return (is_plain<Types>() && ...);
+  return (is_plain<Types, MayBeMutable>() && ...);
 }
 
 // A plain type's bytes, padding and all, can be shown to mean the same on every node.
-template <class T>
+template <class T, bool MayBeMutable>
 consteval bool is_plain() {
   if constexpr (std::is_array_v<T> || std::is_const_v<T>) {
-    return is_plain<std::remove_const_t<std::remove_extent_t<T>>>();
+    return is_plain<std::remove_const_t<std::remove_extent_t<T>>, MayBeMutable>();
   } else if constexpr (std::is_reference_v<T> || !std::is_trivially_copyable_v<T>) {
     return false;
   } else if constexpr (AsBytes<T> || Scalar<T>) {
     return true;
   } else if constexpr (is_array<T> || is_a<T, std::optional>) {
-    return is_plain<typename T::value_type>();
+    return is_plain<typename T::value_type, MayBeMutable>();
   } else if constexpr (is_a<T, std::variant> || Tuple<T>) {
-    return detail::are_plain(parts_of<T>());
+    return detail::are_plain<MayBeMutable>(parts_of<T>());
   } else if constexpr (!Struct<T>) {
     return !std::is_class_v<T> && !std::is_union_v<T> && !std::is_pointer_v<T> &&
            !std::is_member_pointer_v<T>;
   } else if constexpr (obstacle_in<T>() == Obstacle::none) {
-    return detail::are_plain(typename DescriptionOf<T>::Types{});
+    return (MayBeMutable || !DescriptionOf<T>::has_mutable) &&
+           detail::are_plain<MayBeMutable>(typename DescriptionOf<T>::Types{});
   } else if constexpr (obstacle_in<T>() == Obstacle::array) {
     constexpr std::size_t count = braces_count<T>();
-    return count != 0 && detail::are_plain(typename DescriptionOf<T, count>::Types{});
+    return count != 0 && (MayBeMutable || !DescriptionOf<T, count>::has_mutable) &&
+           detail::are_plain<MayBeMutable>(typename DescriptionOf<T, count>::Types{});
   } else {
     return false;
   }
 }
+
+// Its readers could change it, so no two buffers of it share their memory.
+template <class T>
+concept MutableElement = !is_plain<T, false>();
 
 template <class T>
 consteval void refuse_type() {

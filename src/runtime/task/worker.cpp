@@ -267,7 +267,9 @@ bool Worker::destroy_if_unneeded(Task& task) {
       (!task.is_in_dropped_scope() || domain().cut.epoch.load(std::memory_order_acquire) != epoch_))
     return false;
   unpin(*coroutine.waiter.cell, *std::exchange(coroutine.awaited, nullptr));
+  coroutine.float_mode.apply();
   std::exchange(coroutine.frame, nullptr)->handle.destroy();
+  FloatMode::leave();
   release_deferred();
   discard_outcome();
   returned_value_ = &new_dropped_value(*this);
@@ -359,12 +361,13 @@ void Worker::drop_arguments(Task& task) {
 
 // Runs one segment. If the coroutine is not done after it, `waiter` has what it awaits.
 void Worker::step_coroutine(Coroutine& coroutine) {
-  coroutine.float_mode.apply();
+  float_mode_.apply();  // other tasks may be given the copy that is decoded here
   const bool is_held = coroutine.awaited != nullptr &&
                        (recorder_.replaying() || counts_pins(*coroutine.waiter.cell, *coroutine.awaited));
   give_awaited(*coroutine.frame, coroutine.awaited);
   // The segment could drop the value, and so free its memory or write to it.
   if (is_held) release(*std::exchange(coroutine.awaited, nullptr));
+  coroutine.float_mode.apply();
   const bool ended = step_frames(*coroutine.frame);
   if (!ended) coroutine.float_mode = FloatMode::of_thread();
   FloatMode::leave();

@@ -1,0 +1,1 @@
+troth_python_test(same_bits test_bits.py)
