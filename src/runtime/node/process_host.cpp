@@ -16,6 +16,7 @@
 #include "base/standard_streams.hpp"
 #include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
+#include "launch/library_copies.hpp"
 #include "launch/result_room.hpp"
 #include "runtime/budget/lock_waiters.hpp"
 #include "runtime/guest/libraries.hpp"
@@ -178,7 +179,10 @@ void ProcessHost::obey(const nlohmann::json& order) {
         agent.mail_answered(serial, type == "mail_ready");
     });
   } else if (type == "ask") {
-    nlohmann::json answer = inspector_.answer(order.at("what"));
+    const nlohmann::json& what = order.at("what");
+    nlohmann::json answer = what.contains("libraries")
+                                ? nlohmann::json{{"libraries", opened_libraries().list()}}
+                                : inspector_.answer(what);
     answer.update({{"type", "answer"}, {"id", order.at("id")}});
     tell(answer);
   }
