@@ -6,11 +6,11 @@
 
 from . import bem
 from ._cluster import Cluster
-from ._errors import Closed, Error, JobFailed, Refused, Unreachable, UsageError
+from ._errors import Closed, Error, JobFailed, Refused, Undelivered, Unreachable, UsageError
 from ._job import Job
 from ._mail import Emitted
 from ._result import Result
 from ._solver import Solver
 
 __all__ = ["Closed", "Cluster", "Emitted", "Error", "Job", "JobFailed", "Refused", "Result",
-           "Solver", "Unreachable", "UsageError", "bem"]
+           "Solver", "Undelivered", "Unreachable", "UsageError", "bem"]

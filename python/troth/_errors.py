@@ -1,6 +1,9 @@
 """One class for each cause."""
 
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from ._result import Result
 
 
 class Error(Exception):
@@ -13,6 +16,12 @@ class UsageError(Error, ValueError):
 
 class Refused(Error):
     """The request could not be carried out, as when there is no such program, input or job."""
+
+
+class Undelivered(Refused):
+    """The job is done, but not all its files are in `--out` under their names. `result` has them."""
+
+    result: "Result"
 
 
 class Unreachable(Error, ConnectionError):

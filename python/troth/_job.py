@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
-from ._errors import Closed, JobFailed, Unreachable
+from ._errors import Closed, JobFailed, Undelivered, Unreachable
 from ._mail import Emitted, Mail
 from ._result import Result
 from ._session import Link
@@ -126,7 +126,11 @@ class Job(concurrent.futures.Future[Result]):
         return self._link.output_of("why", self.id)
 
     def _mail(self) -> Mail:
-        return Mail(self._link, self._name, self.result)
+        return Mail(self._link, self._name, self._raise_unless_done)
+
+    def _raise_unless_done(self) -> None:
+        with contextlib.suppress(Undelivered):
+            self.result()
 
     def _change(self, kind: str) -> None:
         self._link.call(kind, job=self._name)
@@ -143,7 +147,11 @@ class Job(concurrent.futures.Future[Result]):
             if not answer["ended"]:
                 return
             self._has_ended = True
-        if self.state == "done":
+        if self.state == "done" and (problem := self.report.get("out", {}).get("error")):
+            error = Undelivered(f"job {self.id} is done, but {problem}")
+            error.result = Result(self._link, self._name, self.report)
+            self.set_exception(error)
+        elif self.state == "done":
             self.set_result(Result(self._link, self._name, self.report))
         elif self.state == "cancelled":
             super().cancel()

@@ -56,7 +56,7 @@ class Mail:
 
     def send(self, name: str, content: object) -> None:
         if isinstance(content, (str, os.PathLike)):
-            self._link.call("send", job=self._job, name=name, path=os.path.abspath(word(content)))
+            self._link.call("send", job=self._job, name=name, path=str(Path(word(content)).absolute()))
             return
         if not isinstance(content, bytes):
             stream = io.BytesIO()

@@ -20,7 +20,7 @@ def find_command(name: str) -> str:
     found = shutil.which(name)
     if found is None:
         raise Error(f"there is no command '{name}'; put Troth's bin folder on PATH, or give command=PATH")
-    return os.path.abspath(found)
+    return str(Path(found).absolute())
 
 
 def surroundings() -> object:
@@ -29,11 +29,17 @@ def surroundings() -> object:
     return folder.st_dev, folder.st_ino, dict(os.environb)
 
 
+def umask() -> bytes:
+    """`os.umask` can read it only by changing it, under other threads."""
+    return Path("/proc/self/status").read_bytes().partition(b"\nUmask:")[2].partition(b"\n")[0]
+
+
 class Session:
     """One process, which answers one request at a time."""
 
     def __init__(self, command: str) -> None:
-        self.surroundings = surroundings()
+        self._surroundings = surroundings()
+        self._umask = umask()
         self._command = command
         self._socket, other_end = socket.socketpair()
         with other_end:
@@ -82,8 +88,11 @@ class Session:
         attachment = self._replies.read(reply["attached"])
         return {"answer": attachment} if len(attachment) == reply["attached"] else None
 
-    def is_alive(self) -> bool:
-        return self._process.poll() is None
+    def is_fit_for(self, kind: str) -> bool:
+        """Whether it would serve that request as a new session would."""
+        if self._process.poll() is not None or (kind == "submit" and self._surroundings != surroundings()):
+            return False
+        return kind not in ("submit", "result", "save") or self._umask == umask()
 
     def interrupt(self) -> None:
         self._process.terminate()
@@ -168,7 +177,7 @@ class Link:
     def _take_session(self, kind: str) -> Session:
         while self._idle:
             session = self._idle.pop()
-            if session.is_alive() and (kind != "submit" or session.surroundings == surroundings()):
+            if session.is_fit_for(kind):
                 return session
             session.close()
         return Session(self._command)

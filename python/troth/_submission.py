@@ -5,6 +5,8 @@ import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeAlias, Union
 
+from ._errors import UsageError
+
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
@@ -21,7 +23,7 @@ def option_words(**values: object) -> list[str]:
 
 
 def word(value: object) -> str:
-    return os.fsdecode(value) if isinstance(value, os.PathLike) else str(value)
+    return os.fsdecode(value) if isinstance(value, (bytes, os.PathLike)) else str(value)
 
 
 def write_content(stream: BinaryIO, content: object, role: str) -> None:
@@ -31,7 +33,11 @@ def write_content(stream: BinaryIO, content: object, role: str) -> None:
     elif hasattr(content, "__array__"):
         import numpy
 
-        numpy.save(stream, numpy.asanyarray(content), allow_pickle=False)
+        array = numpy.asanyarray(content)
+        # The mask of an array of records has fields too, and so no `any`.
+        if isinstance(array, numpy.ma.MaskedArray) and b"\1" in array.mask.tobytes():
+            raise UsageError(f"{role} has masked entries, which a .npy file cannot hold; fill them first")
+        numpy.save(stream, numpy.asarray(array), allow_pickle=False)
     else:
         raise TypeError(f"{role} is a path, bytes or an array, not {type(content).__name__}")
 

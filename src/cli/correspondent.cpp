@@ -1,5 +1,6 @@
 #include "cli/correspondent.hpp"
 
+#include "cli/launch/standard_input.hpp"
 #include "launch/mail.hpp"
 
 namespace troth::cli {
@@ -27,8 +28,14 @@ void require_fit_message(const std::string& name, std::uint64_t bytes) {
 }
 
 std::string read_message(const std::string& name, const fs::path& file) {
-  require_fit_message(name, fs::is_regular_file(file) ? fs::file_size(file) : 0);
+  const bool is_standard_input = file == "-";
+  require_fit_message(name, !is_standard_input && fs::is_regular_file(file) ? fs::file_size(file) : 0);
   std::string bytes;
+  if (is_standard_input) {
+    read_standard_input(std::bind_front(require_fit_message, name),
+                        [&](std::string_view more) { bytes += more; });
+    return bytes;
+  }
   keeper::read_chunks(file, [&](std::string_view more) {
     require_fit_message(name, bytes.size() + more.size());
     bytes += more;

@@ -36,7 +36,8 @@ class Correspondent {
   Instant unheard_since_ = Instant::max();
 };
 
-// All of a file or pipe. Throws if it could not be the message of that name.
+// All of a file or pipe, or for "-" the rest of the standard input. Throws if it could not be the message of
+// that name.
 [[nodiscard]] std::string read_message(const std::string& name, const fs::path& file);
 void require_fit_message(const std::string& name, std::uint64_t bytes);
 

@@ -214,6 +214,7 @@ void name_inputs(keeper::Submission& submission, const std::vector<NamedInput>& 
           "a shared input is read only by its own path, so '{}' cannot be named '{}'", path, name));
     if (is_temporary) submission.inputs.erase(path);
     submission.inputs[name] = by_path.at(path);
+    if (name != path) keeper::note_origin(submission, name, is_temporary ? "" : path);
   }
 }
 

@@ -34,6 +34,8 @@ std::vector<fs::path> list_folder(const fs::path& folder, std::error_code& error
 
 void throw_errno(const std::string& what) { throw std::system_error(errno, std::generic_category(), what); }
 
+mode_t new_file_mode() { return usual_mode; }
+
 Descriptor::Descriptor(const fs::path& path, int flags, mode_t mode)
     : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {
   if (number_ < 0) throw_errno("cannot open " + path.string());

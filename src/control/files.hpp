@@ -19,6 +19,9 @@ namespace fs = std::filesystem;
 
 [[noreturn]] void throw_errno(const std::string& what);
 
+// What the umask left of 0666 when this process started.
+[[nodiscard]] mode_t new_file_mode();
+
 class Descriptor {
  public:
   Descriptor() = default;

@@ -39,6 +39,7 @@ void become(const Spawn& request, pid_t parent, std::span<int> sources, char* co
   } else if (::setpgid(0, 0) != 0 || ::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
     return;
   }
+  if (request.signaller >= 0 && ::fcntl(request.signaller, F_SETOWN, -::getpid()) != 0) return;
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGXFSZ}) (void)std::signal(number, SIG_DFL);
   const int count = static_cast<int>(sources.size());
   for (int& source : sources) source = ::fcntl(source, F_DUPFD_CLOEXEC, count);

@@ -14,6 +14,7 @@ struct Spawn {
   fs::path directory;
   std::vector<int> descriptors;  // the child's 0, 1, 2 and so on; it gets no others
   bool outlives_parent = false;  // if not, it is killed when the calling *thread* ends
+  int signaller = -1;  // one with O_ASYNC, whose signals are to go to the child's group from its start
 };
 
 // The child leads a new process group. Throws std::system_error if the program cannot be run.

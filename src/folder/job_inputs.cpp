@@ -65,13 +65,21 @@ bool has_content(const fs::path& file, const Blob& blob) {
 Json origins_here(const fs::path& program) {
   std::error_code none;
   Json origins{{"folder", launch::encode_name(fs::current_path(none))},
+               {"mode", new_file_mode()},
                {"program", launch::encode_name(fs::absolute(program, none))}};
   if (const fs::path input = fs::canonical("/proc/self/fd/0", none); fs::is_regular_file(input, none))
     origins["standard_input"] = launch::encode_name(input);
   return origins;
 }
 
+void note_origin(Submission& submission, const std::string& name, const fs::path& path) {
+  submission.origins["named"][name] = launch::encode_name(path.empty() ? path : fs::absolute(path));
+}
+
 fs::path origin_of(const Submission& submission, const std::string& name) {
+  if (const auto named = submission.origins.find("named");
+      named != submission.origins.end() && named->contains(name))
+    return launch::decode_name(named->at(name));
   return name == launch::standard_input ? noted_origin(submission, "standard_input")
                                         : noted_origin(submission, "folder") / name;
 }

@@ -32,10 +32,13 @@ class JobInputs {
 
 [[nodiscard]] bool has_content(const fs::path& file, const Blob& blob);
 
-// For Submission::origins. `program` is its path from here.
+// For Submission::origins. `program` is its path from here. It also has the "mode" of this user's new files.
 [[nodiscard]] Json origins_here(const fs::path& program);
 
-// Where that input was, or for a shared one is.
+// For an input whose name is not its path. `path` is "" if it never was a file of the user's.
+void note_origin(Submission& submission, const std::string& name, const fs::path& path);
+
+// Where that input was, or for a shared one is; or "".
 [[nodiscard]] fs::path origin_of(const Submission& submission, const std::string& name);
 
 // [{"path": NAME, "blob": BLOB}, ...], with the program and a standard input that was a file.

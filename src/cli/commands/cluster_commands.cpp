@@ -5,6 +5,7 @@
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
+#include "cli/paths.hpp"
 #include "keeper/keeper.hpp"
 
 namespace troth::cli {
@@ -153,7 +154,7 @@ void add_keeper(CLI::App& app) {
   add_origin_options(command, options->origin);
   add_machine_options(command, options->settings);
   command.callback([options] {
-    const fs::path dir = fs::absolute(options->dir).lexically_normal();
+    const fs::path dir = full_path(options->dir);
     const keeper::Config config = configure(dir, *options);
     if (!options->detach) keeper::run_keeper(dir, config, options->run);
     keeper::save_config(dir, config);

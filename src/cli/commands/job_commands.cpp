@@ -176,7 +176,7 @@ void run_result(const JobCommandOptions& options) {
 }
 
 void run_send(const JobCommandOptions& options) {
-  const std::string bytes = read_message(options.message, options.file == "-" ? "/dev/stdin" : options.file);
+  const std::string bytes = read_message(options.message, options.file);
   Client client = options.where.connect();
   const Json job = summary_of(client, options.job);
   Correspondent(client).send({job.at("id"), job.value("life", "")}, options.message, bytes,

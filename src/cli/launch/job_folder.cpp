@@ -6,6 +6,7 @@
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
 #include "cli/output.hpp"
+#include "cli/paths.hpp"
 #include "cli/submission.hpp"
 #include "launch/spared_inputs.hpp"
 
@@ -51,7 +52,7 @@ fs::path make_job_folder(const fs::path& parent, const std::string& name) {
   fs::path folder = parent / name;
   for (int number = 2; !fs::create_directory(folder); ++number)
     folder = parent / fmt::format("{}-{}", name, number);
-  return fs::absolute(folder).lexically_normal();
+  return full_path(folder);
 }
 
 void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out) {

@@ -13,6 +13,7 @@
 #include "base/linux.hpp"
 #include "cli/emitted_files.hpp"
 #include "cli/launch/local_cluster.hpp"
+#include "cli/paths.hpp"
 #include "cli/submission.hpp"
 #include "launch/annex.hpp"
 
@@ -128,7 +129,7 @@ Lease::Lease(fs::path dir, const fs::path& parent, fs::path farewell)
   }
   if (!dir_.empty()) return;
   if (!parent.empty()) make_durable_folder(parent);
-  const fs::path home = fs::absolute(parent.empty() ? fs::temp_directory_path() : parent).lexically_normal();
+  const fs::path home = full_path(parent.empty() ? fs::temp_directory_path() : parent);
   is_in_systems_folder_ = parent.empty();
   clear_abandoned_in(home);
   std::string name = home / (std::string(temporary_prefix) + "XXXXXX");

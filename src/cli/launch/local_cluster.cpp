@@ -15,6 +15,7 @@
 #include "catalog/handover.hpp"
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/rekey.hpp"
+#include "cli/paths.hpp"
 #include "cli/sides.hpp"
 #include "control/job_environment.hpp"
 #include "control/process.hpp"
@@ -204,7 +205,7 @@ void await_machines(Client& client, std::uint32_t count, Duration patience,
 }
 
 void start_cluster(const ClusterOptions& options, int leash) {
-  const fs::path dir = fs::absolute(options.dir).lexically_normal();
+  const fs::path dir = full_path(options.dir);
   keeper::make_private_folder(dir);
   if (fs::exists(dir / keeper::config_file)) {
     throw std::runtime_error(fmt::format("{} is one keeper's folder; start it with 'troth keeper --dir {}'",

@@ -8,6 +8,7 @@
 #include "cli/launch/host.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
+#include "cli/paths.hpp"
 #include "cli/sides.hpp"
 #include "folder/shared_disk.hpp"
 
@@ -39,8 +40,7 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (!options.ssh.program.empty()) plan.ssh.program = options.ssh.program;
   const auto is_dir = [&](const std::string& disk) {
     std::error_code absent;
-    return !disk.empty() &&
-           (fs::equivalent(disk, dir, absent) || (fs::absolute(disk) / "").lexically_normal() == dir / "");
+    return !disk.empty() && (fs::equivalent(disk, dir, absent) || full_path(disk) / "" == dir / "");
   };
   const bool relies_on_sharing = is_dir(options.disk);
   if (relies_on_sharing || is_dir(plan.disk)) plan.settings["one_disk"] = true;
@@ -225,8 +225,7 @@ void drop_other_side(Client& client, const Names& forgotten) {
   for (const std::string& name : forgotten) drop_host(dir, name);
 }
 
-RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life)
-    : dir_(fs::absolute(options.dir).lexically_normal()) {
+RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) : dir_(full_path(options.dir)) {
   const fs::path& dir = dir_;
   Plan plan = make_plan(dir, options);
   keeper::make_private_folder(dir);

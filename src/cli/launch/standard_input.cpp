@@ -1,5 +1,6 @@
 #include "cli/launch/standard_input.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -10,7 +11,9 @@ namespace troth::cli {
 InputKind standard_input_kind() {
   struct stat input {};
   struct stat nothing {};
-  if (::fstat(STDIN_FILENO, &input) != 0) return InputKind::empty;
+  // nohup leaves one that is open only for writing.
+  if (::fstat(STDIN_FILENO, &input) != 0 || (::fcntl(STDIN_FILENO, F_GETFL) & O_ACCMODE) == O_WRONLY)
+    return InputKind::empty;
   if (S_ISREG(input.st_mode)) {
     // A file in /proc has contents and no size.
     const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
@@ -38,29 +41,37 @@ void settle_standard_input(keeper::Submission& submission, std::chrono::millisec
   submission.lacks_standard_input = standard_input_kind() != InputKind::empty;
 }
 
-std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {
-  const auto require_within_limit = [&](std::uint64_t bytes) {
-    if (bytes <= most_bytes) return;
-    throw std::runtime_error(fmt::format("the standard input is over the limit of {} GiB", most_bytes >> 30));
-  };
+void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink) {
+  const InputKind kind = standard_input_kind();
+  if (kind == InputKind::empty) return;
   // A loop in a script may be reading the same file, so its position stays.
-  struct stat input {};
-  const bool is_file = ::fstat(STDIN_FILENO, &input) == 0 && S_ISREG(input.st_mode);
+  const bool is_file = kind == InputKind::file;
   const off_t start = is_file ? ::lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
-  if (is_file) require_within_limit(std::max<off_t>(input.st_size - start, 0));
+  if (struct stat input{}; is_file && ::fstat(STDIN_FILENO, &input) == 0)
+    require_fit(std::max<off_t>(input.st_size - start, 0));
 
-  auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
   std::array<char, 65536> chunk{};
   for (off_t copied = 0;; check_interrupt()) {
     constexpr int look_up_after_ms = 100;
     if (pollfd ready{STDIN_FILENO, POLLIN, 0}; ::poll(&ready, 1, look_up_after_ms) <= 0) continue;
     const ssize_t count = is_file ? ::pread(STDIN_FILENO, chunk.data(), chunk.size(), start + copied)
                                   : ::read(STDIN_FILENO, chunk.data(), chunk.size());
-    if (count == 0) return copy;
+    if (count == 0) return;
+    if (count < 0 && (errno == EINTR || errno == EAGAIN)) continue;
     if (count < 0) keeper::throw_errno("cannot read the standard input");
-    require_within_limit(copied += count);
-    copy->append({chunk.data(), static_cast<std::size_t>(count)});
+    require_fit(copied += count);
+    sink({chunk.data(), static_cast<std::size_t>(count)});
   }
+}
+
+std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {
+  const auto require_fit = [&](std::uint64_t bytes) {
+    if (bytes <= most_bytes) return;
+    throw std::runtime_error(fmt::format("the standard input is over the limit of {} GiB", most_bytes >> 30));
+  };
+  auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
+  read_standard_input(require_fit, std::bind_front(&keeper::Draft::append, copy.get()));
+  return copy;
 }
 
 Parcel wrap_with_input(JobOptions options, const Parcel& first) {

@@ -17,7 +17,11 @@ enum class InputKind {
 // If a pipe that was open ends within `patience` with nothing in it, the job gets that empty input.
 void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience);
 
-// The rest of the standard input, in a temporary file. Throws if it has over `most_bytes`.
+// Gives `sink` the rest of the standard input. `require_fit` is told each size that it is known to reach, and
+// may throw.
+void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink);
+
+// The same, in a temporary file. Throws if it has over `most_bytes`.
 [[nodiscard]] std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes);
 
 // The id of the job that follows one which turned out to read its standard input.

@@ -136,7 +136,7 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     prepared.placed_inputs = placed->list();
     if (!placed->list().empty())
       prepared.input_server = std::make_shared<InputServer>(placed, suppliers.complain);
-    if (submission.lacks_standard_input) prepared.input.use_stand_in();
+    if (submission.lacks_standard_input) prepared.input.use_tripwire();
     if (const auto sent = prepared.inputs.find(launch::standard_input); sent != prepared.inputs.end())
       prepared.input.use_file(sent->second);
     if (!over) open_listeners(machine, prepared);
@@ -235,7 +235,8 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
                 .arguments = submission_.command,
                 .environment = environment_for_node(submission_.environment, own_environment()),
                 .directory = prepared_->folder / "scratch",
-                .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()}};
+                .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()},
+                .signaller = prepared_->input.new_trigger()};
   request.environment[launch::launch_variable] = launch_file;
   if (submission_.trace)
     request.environment["TROTH_TRACE"] =

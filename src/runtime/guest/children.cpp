@@ -82,9 +82,11 @@ pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
 
 }  // namespace
 
+bool is_inherited_child(pid_t process) { return std::ranges::count(inherited_children, process) != 0; }
+
 bool has_started_child() {
   bool found = false;
-  each_child([&](pid_t child) { found = found || std::ranges::count(inherited_children, child) == 0; });
+  each_child([&](pid_t child) { found = found || !is_inherited_child(child); });
   return found;
 }
 

@@ -9,6 +9,9 @@
 
 namespace troth::runtime {
 
+// Whether it was a child of this process before the program began.
+[[nodiscard]] bool is_inherited_child(pid_t process);
+
 // Whether the program has started a process, and has yet to wait for it. Requires: no node has been forked.
 [[nodiscard]] bool has_started_child();
 

@@ -32,14 +32,19 @@ std::vector<int> readers_of_input() {
   constexpr unsigned memory_devices = 1;
   if (S_ISCHR(input.st_mode) && major(input.st_rdev) == memory_devices) return readers;
   const auto file = file_of(STDIN_FILENO);
-  // A copy of a terminal's descriptor may be meant for printing.
-  const bool is_output = file == file_of(STDOUT_FILENO) || file == file_of(STDERR_FILENO);
   for (const int descriptor : open_descriptors()) {
     if (descriptor <= STDERR_FILENO || file_of(descriptor) != file) continue;
-    const int mode = mode_of(descriptor);
-    if (mode == O_RDONLY || (mode == mode_of(STDIN_FILENO) && !is_output)) readers.push_back(descriptor);
+    if (mode_of(descriptor) != O_WRONLY) readers.push_back(descriptor);
   }
   return readers;
+}
+
+// As a copy of a terminal's descriptor may be.
+bool may_be_for_printing(int descriptor) {
+  const auto file = file_of(descriptor);
+  return descriptor != STDIN_FILENO && mode_of(descriptor) == O_RDWR &&
+         (mode_of(STDIN_FILENO) != O_RDWR || file == file_of(STDOUT_FILENO) ||
+          file == file_of(STDERR_FILENO));
 }
 
 }  // namespace
@@ -47,7 +52,10 @@ std::vector<int> readers_of_input() {
 int make_file_in_memory() { return checked(memfd_create("standard input", MFD_CLOEXEC | MFD_ALLOW_SEALING)); }
 
 InputDecoy::InputDecoy() {
-  const std::vector<int> readers = readers_of_input();
+  std::vector<int> readers = readers_of_input();
+  std::vector<int> printers;
+  std::ranges::copy_if(readers, std::back_inserter(printers), may_be_for_printing);
+  std::erase_if(readers, may_be_for_printing);
   checked(static_cast<int>(pwrite(decoy_, "\n", 1, 0)));
   const std::array<timespec, 2> never{};
   checked(futimens(decoy_, never.data()));
@@ -56,11 +64,28 @@ InputDecoy::InputDecoy() {
     // A log takes number 0 if main() has closed the standard input.
     if (mode_of(reader) != O_WRONLY) copy_over(decoy_, reader);
   }
+  for (const int printer : printers) allow_only_writes(printer);
+}
+
+void InputDecoy::allow_only_writes(int descriptor) {
+  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
+  const int writer = isatty(descriptor) != 0 ? open(path.c_str(), O_WRONLY | O_NOCTTY | O_CLOEXEC) : -1;
+  if (writer < 0) {
+    has_left_reader_ = true;
+    return;
+  }
+  printers_.push_back({descriptor, checked(fcntl(descriptor, F_DUPFD_CLOEXEC, 0))});
+  copy_over(writer, descriptor);
+  close(writer);
 }
 
 void InputDecoy::withdraw() const {
   for (const auto [descriptor, kept] : replaced_) {
     if (file_of(descriptor) == file_of(decoy_)) copy_over(kept, descriptor);
+    close(kept);
+  }
+  for (const auto [descriptor, kept] : printers_) {
+    if (file_of(descriptor) == file_of(kept)) copy_over(kept, descriptor);
     close(kept);
   }
   close(decoy_);

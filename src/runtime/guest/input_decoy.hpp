@@ -22,6 +22,9 @@ class InputDecoy {
   // A descriptor for what the standard input was.
   [[nodiscard]] int real() const { return replaced_.front().kept; }
   [[nodiscard]] std::vector<int> descriptors() const;
+  // A descriptor that may be meant for printing gets no decoy. A terminal's is opened again for writing only.
+  // Any other can still read.
+  [[nodiscard]] bool has_left_reader() const { return has_left_reader_; }
 
   // For any thread, process or signal handler.
   [[nodiscard]] bool was_read() const;
@@ -34,8 +37,12 @@ class InputDecoy {
     int kept;
   };
 
+  void allow_only_writes(int descriptor);
+
   const int decoy_ = make_file_in_memory();
   std::vector<Replaced> replaced_;
+  std::vector<Replaced> printers_;
+  bool has_left_reader_ = false;
 };
 
 }  // namespace troth::runtime

@@ -7,6 +7,7 @@
 
 #include "base/whole_file.hpp"
 #include "runtime/guest/children.hpp"
+#include "runtime/guest/detached_readers.hpp"
 #include "runtime/guest/input_decoy.hpp"
 #include "runtime/guest/read_ahead.hpp"
 #include "runtime/guest/seeks.hpp"
@@ -25,6 +26,11 @@ constexpr const char* stream_left_open =
 constexpr const char* shared_with_child =
     "standard_input() cannot tell how much of a pipe or terminal goes to a process that main() has started; "
     "wait for that process before troth::run, read the input in main(), or give the input as a file";
+
+constexpr const char* copy_left_open =
+    "standard_input() cannot tell how much is read through a copy of the standard input's descriptor that "
+    "may be "
+    "meant for printing; close that copy before troth::run, or give the input as a file";
 
 void require(bool succeeded) {
   if (!succeeded) throw std::system_error(errno, std::generic_category(), "cannot read the standard input");
@@ -64,7 +70,8 @@ class TakenInput {
     // A keeper's pipe stands for an input that was not sent, and the keeper must see it read.
     const bool is_used_up_by_reading =
         S_ISFIFO(input.st_mode) || S_ISSOCK(input.st_mode) || isatty(decoy_.real()) != 0;
-    is_shared_ = launch.control_fd < 0 && (start_ >= 0 || is_used_up_by_reading) && has_started_child();
+    is_shared_ = launch.control_fd < 0 && (start_ >= 0 || is_used_up_by_reading) &&
+                 (has_started_child() || has_detached_reader(decoy_.real()));
   }
 
   // A process that main() started still has the real input. With no such process, only a shell's loop can
@@ -82,6 +89,7 @@ class TakenInput {
 
   [[nodiscard]] buffer<char> rest() {
     if (is_shared_ && start_ < 0) throw error(shared_with_child);
+    if (decoy_.has_left_reader() && start_ < 0) throw error(copy_left_open);
     const std::string& ahead = ahead_.bytes();
     const auto after_ahead = [&](std::uint64_t more) {
       require_within_limit(ahead.size() + more);

@@ -8,6 +8,13 @@ namespace {
 
 constexpr std::chrono::milliseconds message_look_interval{5};
 
+[[noreturn]] void refuse_name(const std::string& name) {
+  throw std::runtime_error(fmt::format(
+      "the file '{}' could be a message or an emitted file, since they share a folder; name separate folders "
+      "with TROTH_MESSAGES and TROTH_OUT",
+      name));
+}
+
 }  // namespace
 
 void DirectMail::post(const std::vector<launch::MailRequest>& requests) {
@@ -68,6 +75,7 @@ void DirectMail::serve() try {
 bool DirectMail::carry_out(const launch::MailRequest& request) {
   const std::lock_guard hold(working_);
   if (is_abandoned_) throw std::runtime_error("the job has failed");
+  if (const char* const misuse = domain_.attempt.misuse_of_input()) throw std::runtime_error(misuse);
   const Envelope envelope(domain_, request.serial);
   if (request.emits) {
     std::vector<std::byte> bytes(envelope.size());
@@ -81,6 +89,7 @@ bool DirectMail::carry_out(const launch::MailRequest& request) {
         launch::describe_letter(false, request.name)));
   }
   const std::filesystem::path file = messages_ / request.name;
+  if (checksums_.contains({true, request.name}) && has_one_folder()) refuse_name(request.name);
   if (!std::filesystem::exists(file)) return false;
   const std::string problem = launch::letter_problem(false, request.name, std::filesystem::file_size(file));
   if (!problem.empty()) throw std::runtime_error(problem);
@@ -95,8 +104,17 @@ void DirectMail::write_file(const std::string& name, Bytes bytes) {
   ResultFiles file(out_, true);
   const std::shared_ptr<void> tidying(nullptr, [&](void*) { file.abandon(); });
   file.begin(name, bytes);
+  const bool may_be_message = has_one_folder() && !domain_.attempt.direct_inputs->contains(messages_ / name);
+  if (may_be_message) domain_.attempt.direct_inputs->add(messages_ / name);
   const std::vector<std::string> spared = file.publish(*domain_.attempt.direct_inputs);
-  if (!spared.empty()) throw std::runtime_error(spared.front());
+  if (spared.empty()) return;
+  if (may_be_message) refuse_name(name);
+  throw std::runtime_error(spared.front());
+}
+
+bool DirectMail::has_one_folder() const {
+  std::error_code absent;
+  return std::filesystem::equivalent(messages_, out_.empty() ? "." : out_, absent);
 }
 
 bool DirectMail::remember(const launch::MailRequest& request, Bytes bytes) {

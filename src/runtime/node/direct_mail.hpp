@@ -36,6 +36,8 @@ class DirectMail {
   // Returns false if the message is not there yet.
   bool carry_out(const launch::MailRequest& request);
   void write_file(const std::string& name, Bytes bytes);
+  // Whether emitted files go among the messages.
+  [[nodiscard]] bool has_one_folder() const;
   // Returns whether it is the first of its name. Throws if that had other bytes.
   bool remember(const launch::MailRequest& request, Bytes bytes);
 

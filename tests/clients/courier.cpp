@@ -1,0 +1,104 @@
+// Usage: courier marker NOTES  main() adds numbers up to the line END, and appends each line to NOTES.txt
+//        courier spread        other machines emit the standard input, and throw unless it has a digit
+//        courier ask           emits "asked", and returns the messages a and b with the standard input
+//        between courier daemon GATE   a detached process can read the standard input until GATE exists
+//        courier copy          a task reads and prints through a copy of descriptor 0
+//        courier script STEP...  takes the steps in turn, and returns the messages
+//
+// A step is NAME=TEXT to emit, NAME to receive, or NAME:TEXT for a file of the result.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <iostream>
+#include <troth/troth.hpp>
+
+namespace {
+
+using Bytes = troth::buffer<char>;
+
+long sum_of_main = 0;
+int copy_of_input = -1;
+
+std::string text_of(const Bytes& bytes) { return {bytes.data(), bytes.size()}; }
+
+troth::future<void> publish(const std::string& name, const Bytes& input) {
+  troth::future<void> safe = troth::emit(name + "-of-" + std::to_string(input.size()), input);
+  if (text_of(input).find_first_of("0123456789") == std::string::npos) throw troth::user_error("no numbers");
+  return safe;
+}
+
+bool use_copy() {
+  std::array<char, 64> line{};
+  [[maybe_unused]] const ssize_t count = read(copy_of_input, line.data(), line.size());
+  return write(copy_of_input, "printed", 7) > 0;
+}
+
+troth::task<troth::report> follow_script(std::vector<std::string> steps) {
+  troth::report report;
+  for (const std::string& step : steps) {
+    const std::size_t mark = step.find_first_of("=:");
+    const std::string name = step.substr(0, mark);
+    if (mark == std::string::npos) {
+      report.text += text_of(co_await troth::receive(name));
+      continue;
+    }
+    Bytes bytes(step.size() - mark - 1);
+    step.copy(bytes.mutable_data(), bytes.size(), mark + 1);
+    if (step[mark] == ':') {
+      report.files.push_back({name, bytes});
+    } else {
+      co_await troth::emit(name, bytes);
+    }
+  }
+  co_return report;
+}
+
+troth::task<troth::report> root(std::vector<std::string> words) {
+  const std::string mode = words.at(0);
+  words.erase(words.begin());
+  troth::report report;
+  if (mode == "script") co_return co_await troth::spawn<follow_script>(words);
+  if (mode == "marker") {
+    report.text = std::to_string(sum_of_main);
+    co_return report;
+  }
+  if (mode == "copy") co_await troth::spawn<use_copy>();
+  if (mode == "ask") {
+    co_await troth::emit("asked", mode);
+    report.text = text_of(co_await troth::receive("a"));
+  }
+  const troth::future<Bytes> input = troth::standard_input();
+  for (unsigned machine = 1; mode == "spread" && machine < 3; ++machine) {
+    (void)troth::spawn<publish>({.place = troth::on_machine(machine), .pinned = true},
+                                std::to_string(machine), input);
+  }
+  report.text += text_of(co_await input);
+  if (mode == "ask") report.text += text_of(co_await troth::receive("b"));
+  co_return report;
+}
+
+void start_daemon(const std::filesystem::path& gate) {
+  if (fork() != 0) return (void)wait(nullptr);
+  if (daemon(1, 1) != 0) _exit(1);
+  close(STDOUT_FILENO);
+  close(STDERR_FILENO);
+  while (!std::filesystem::exists(gate)) usleep(10000);
+  _exit(0);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::vector<std::string> words(argv + 1, argv + argc);
+  const std::string& mode = words.at(0);
+  if (mode == "copy") copy_of_input = dup(STDIN_FILENO);
+  if (mode == "daemon") start_daemon(words.at(1));
+  for (std::string line; mode == "marker" && line != "END"; usleep(1000)) {
+    std::getline(std::cin, line);
+    std::ofstream(words.at(1) + ".txt", std::ios::app) << line << '\n';
+    sum_of_main += std::strtol(line.c_str(), nullptr, 10);
+  }
+  return troth::run<root>(argc, argv);
+}
