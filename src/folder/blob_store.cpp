@@ -329,6 +329,7 @@ void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& s
   Names addresses = sources;
   if (!relay.empty()) addresses.insert(addresses.begin(), relay);
   std::string unanswered;
+  std::string refused;
   // Damage on the way breaks a connection, so each source gets a second try.
   for (std::size_t next = 0, sources_count = addresses.size(); next < addresses.size(); ++next) {
     const std::string address = addresses[next];
@@ -337,14 +338,15 @@ void BlobStore::fetch(const Blob& blob, const std::string& relay, const Names& s
     } catch (const DamagedCopy&) {
       continue;
     } catch (const Refusal& refusal) {
-      unanswered = refusal.what();  // as when it cannot read its copy just now
+      refused = refusal.what();
     } catch (const NetworkError& error) {
       unanswered = error.what();
       if (next < sources_count && error.cause() == NetworkError::Cause::closed) addresses.push_back(address);
     }
   }
-  if (unanswered.empty()) throw NoCopy(blob.hash);
-  throw NetworkError(NetworkError::Cause::silent, unanswered);
+  if (!unanswered.empty()) throw NetworkError(NetworkError::Cause::silent, unanswered);
+  if (!refused.empty()) throw UnreadableCopy(refused);
+  throw NoCopy(blob.hash);
 }
 
 fs::path BlobStore::obtain(const Blob& blob, const std::string& relay, const Names& sources,
@@ -586,6 +588,14 @@ std::vector<fs::path> BlobStore::kept_files() {
   std::vector<fs::path> files;
   for (const auto& [path, stamp] : stamps_) files.emplace_back(path);
   return files;
+}
+
+std::optional<bool> BlobStore::was_sound(const fs::path& path) {
+  const std::optional<Fingerprint> seen = fingerprint(path);
+  const std::lock_guard lock(mutex_);
+  if (const auto known = seen ? verified_.find(*seen) : verified_.end(); known != verified_.end())
+    return known->second.hash == hash_of_kept(path);
+  return doubted_.contains(path) ? std::optional(false) : std::nullopt;
 }
 
 bool BlobStore::release(const std::set<std::string>& names, Stamp stamp,

@@ -34,6 +34,12 @@ class NoCopy : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Every machine answered, and one that may have the blob cannot read it just now.
+class UnreadableCopy : public NetworkError {
+ public:
+  explicit UnreadableCopy(const std::string& what) : NetworkError(Cause::silent, what) {}
+};
+
 [[nodiscard]] inline std::string kept_name(const std::string& job, const Blob& blob) {
   return job + "." + blob.hash;
 }
@@ -94,6 +100,8 @@ class BlobStore {
   // Those of these kept names that have a file which reads right from the disk now.
   [[nodiscard]] std::set<std::string> sound_among(const std::set<std::string>& names);
   [[nodiscard]] std::vector<fs::path> kept_files();
+  // How a kept file last read. None if it is yet to be read, which this does not wait for.
+  [[nodiscard]] std::optional<bool> was_sound(const fs::path& path);
   // Removes the files of those kept names that were kept before `stamp`, and calls `then` with the names that
   // have gone, before any can be kept again. Returns false if the disk would not let one go.
   [[nodiscard]] bool release(const std::set<std::string>& names, Stamp stamp,

@@ -60,9 +60,12 @@ struct Stray {
   bool is_annex = false;
   std::vector<Blob> segments;  // of a result
   std::string token;           // of the attempt, for a segment or a result that has any
+  // Neither holds until the file has been read. What its first line says has then passed no checksum.
+  bool is_sound = false;
+  bool is_damaged = false;
 };
 TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path, is_annex,
-           segments, token)
+           segments, token, is_sound, is_damaged)
 
 struct Sorting {
   std::set<std::string> spent;

@@ -20,9 +20,10 @@ void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life
   for (const StrayCopy* const copy : of_life) {
     const Stray& stray = copy->stray;
     const bool is_of_life = stray.token.empty() || (entry.state == "unfinished" && !stray.is_provisional);
-    if (is_of_life ? copy->life_is_listed : stray.token != entry.token) continue;
+    if (!is_of_life && stray.token != entry.token) continue;
     KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
     annex.copies.push_back({copy->machine, 0, stray.path});
+    if (stray.is_damaged) annex.lacking.push_back(copy->machine);
   }
   for (auto& [hash, annex] : by_hash) entry.annexes.push_back(std::move(annex));
 }
@@ -32,7 +33,7 @@ void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life
 // A copy that is made again has no provisional mark, so nothing that is unconfirmed gets one.
 std::vector<KeptFile> SetAside::kept_files() const {
   std::vector<KeptFile> files = state == "unconfirmed" && !token.empty() ? std::vector<KeptFile>() : annexes;
-  if (state == "done") files.push_back({{result_blob}, copies});
+  if (state == "done") files.push_back({{result_blob}, copies, damaged});
   return files;
 }
 
@@ -51,18 +52,27 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
   std::map<std::pair<std::string, std::string>, std::map<std::string, SetAside>> lives;
   std::map<std::string, std::vector<const StrayCopy*>> annexes;  // by life
   for (const StrayCopy& copy : strays) {
-    const auto& [machine, stray, life_is_done, life_is_listed] = copy;
+    const auto& [machine, stray, life_is_taken, life_is_listed] = copy;
     if (stray.is_annex) annexes[stray.life].push_back(&copy);
-    if (stray.is_annex && life_is_listed) continue;
+    if (stray.is_annex && life_is_listed && !stray.token.empty()) continue;
     const Blob result = stray.is_result ? stray.blob : Blob();
     SetAside& entry = lives[{stray.job, stray.life}][result.hash];
     if (entry.copies.empty()) {
-      entry = {name_result(stray.job, life_is_done ? "" : stray.life, result.hash), stray.job, stray.life,
-               stray.is_result ? "unconfirmed" : "unfinished", result};
+      entry = {name_result(stray.job, life_is_taken && stray.is_result ? "" : stray.life, result.hash),
+               stray.job, stray.life,
+               stray.is_result  ? "unconfirmed"
+               : life_is_listed ? "unlisted"
+                                : "unfinished",
+               result};
     }
     if (stray.is_result && !stray.is_provisional) entry.state = "done";
     if (stray.is_result && entry.token.empty()) entry.token = stray.token;
     entry.copies.push_back({machine, 0, stray.path});
+    if (stray.is_result && stray.is_damaged) entry.damaged.push_back(machine);
+    // The life of any other file is noted apart from it, with a checksum.
+    const bool names_life = (stray.is_result || stray.is_annex) && !is_early(stray.life);
+    entry.is_life_sure = entry.is_life_sure || stray.is_sound || !names_life;
+    entry.is_being_read = entry.is_being_read || (!stray.is_sound && !stray.is_damaged);
   }
   std::vector<SetAside> entries;
   for (auto& [life, own] : lives) {
@@ -80,16 +90,6 @@ Names names_of(const std::vector<SetAside>& entries) {
   Names names;
   std::ranges::transform(entries, std::back_inserter(names), &SetAside::name);
   return names;
-}
-
-Names only_on(const Names& machines, std::vector<SetAside> entries) {
-  const auto is_elsewhere = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) == 0; };
-  const auto is_stranded = [&](const KeptFile& file) {
-    return std::ranges::none_of(file.copies, is_elsewhere);
-  };
-  std::erase_if(entries,
-                [&](const SetAside& entry) { return std::ranges::none_of(entry.kept_files(), is_stranded); });
-  return names_of(entries);
 }
 
 Json summarize(const SetAside& entry) {

@@ -1,5 +1,5 @@
-// What machines keep of jobs that the catalog does not know, as after a restore or a split, and results that
-// differ from its word on their job. All of it stays until `troth delete` names it.
+// What machines keep of jobs that the catalog does not know, as after a restore or a split, and the results,
+// messages and emitted files that its record of a job lacks. All of it stays until `troth delete` names it.
 //
 // Its name is ID@LIFE, or ID@HASH for a result that its life does not single out.
 #pragma once
@@ -12,18 +12,21 @@ struct SetAside {
   std::string name;
   std::string id;
   std::string life;  // "" if it is not known
-  // "done"; "unconfirmed" if no holder heard that its job was; or "unfinished", with only a program and
-  // inputs
+  // "done"; "unconfirmed" if no holder heard that its job was; "unfinished", with no result; or "unlisted",
+  // for the messages and emitted files of a job that the catalog has, which go with that job
   std::string state;
   Blob result_blob;
   std::vector<Copy> copies;
   std::string token;  // of its result's segments
   std::vector<KeptFile> annexes;
+  Names damaged;               // those machines of `copies` whose result is
+  bool is_life_sure = false;   // it has passed a checksum
+  bool is_being_read = false;  // so it yet may
 
   // Those that must have two copies.
   [[nodiscard]] std::vector<KeptFile> kept_files() const;
 };
-TROTH_JSON(SetAside, name, id, life, state, result_blob, copies, annexes)
+TROTH_JSON(SetAside, name, id, life, state, result_blob, copies, annexes, damaged)
 
 // As a user gives it.
 struct JobName {
@@ -40,16 +43,14 @@ struct JobName {
 struct StrayCopy {
   std::string machine;
   Stray stray;
-  bool life_is_done = false;  // with another result
+  bool life_is_taken = false;  // by a job that is done with another result, or may yet be
   bool life_is_listed = false;
 };
-// One entry for each result, and for each life that has none. An annex of a life that the catalog lists
+// One entry for each result, and for each life that has none. A segment of a life that the catalog lists
 // counts only as part of a result.
 [[nodiscard]] std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays);
 
 [[nodiscard]] Names names_of(const std::vector<SetAside>& entries);
-// Those with a kept file that no other machine has.
-[[nodiscard]] Names only_on(const Names& machines, std::vector<SetAside> entries);
 
 // In the form of a done job's. Requires: it has a result.
 [[nodiscard]] Json summarize(const SetAside& entry);

@@ -18,6 +18,7 @@
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
 #include "keeper/node/input_origins.hpp"
+#include "keeper/node/trial_start.hpp"
 #include "keeper/out_folder.hpp"
 #include "keeper/passage.hpp"
 #include "launch/result_room.hpp"
@@ -235,6 +236,10 @@ Json Requests::compute(const Json& request) {
   if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "keep") return keep(request);
+  if (type == "try_start") {
+    const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };
+    return try_start(machine_, request.at("order"), address_of, 1s * request.at("seconds").get<unsigned>());
+  }
   if (type == "obtain") return {{"path", machine_.blobs.obtain(request.at("blob"), request.at("relay"), {})}};
   if (type == "checksums") return machine_.blobs.checksums_of(request.at("blob"));
   if (type == "write_out") return write_out(machine_, request);
@@ -270,7 +275,13 @@ Json Requests::release(const Json& request) {
   Json answer = Json::object();
   // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
   if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
-    const Sorting sorting = sort_kept(machine_.dir(), machine_.blobs.kept_files(), request.get<Evidence>());
+    Sorting sorting = sort_kept(machine_.dir(), machine_.blobs.kept_files(), request.get<Evidence>());
+    for (Stray& stray : sorting.strays) {
+      const std::optional<bool> is_sound = machine_.blobs.was_sound(stray.path);
+      stray.is_sound = is_sound == true;
+      stray.is_damaged = is_sound == false;
+      sorting.complete = sorting.complete && is_sound.has_value();
+    }
     const bool removed = machine_.blobs.release(sorting.spent, request.at("stamp"), [this](const auto& gone) {
       forget_owners(machine_.dir(), gone);
     });
@@ -384,33 +395,42 @@ Json Requests::keep(const Json& request) {
     if (nameless.size() == blobs.size()) return note_unaccepted(machine_.dir(), job, life, blobs);
     forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
   });
-  try {
-    const std::shared_lock keeping(keeping_);
-    for (const Blob& blob : blobs) {
-      const std::string name = plain_name(kept_name(job, blob));
-      const bool provisional = request.value("provisional", false);
-      if (provisional) mark_provisional(machine_.dir(), name);
-      for (unsigned node = 0; node < paths.size(); ++node) {
-        const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
-        if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
-        if (paths[node].empty()) paths[node] = path;
-      }
-      if (!provisional) unmark_provisional(machine_.dir(), name);
-      if (request.at("is_result")) machine_.blobs.drop_cached(blob);
+  const bool provisional = request.value("provisional", false);
+  const auto keep_blob = [&](const Blob& blob) {
+    const std::string name = plain_name(kept_name(job, blob));
+    if (provisional) mark_provisional(machine_.dir(), name);
+    for (unsigned node = 0; node < paths.size(); ++node) {
+      const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
+      if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
+      if (paths[node].empty()) paths[node] = path;
     }
-  } catch (const NoCopy& missing) {
-    return {{"no_copy", missing.what()}};
-  } catch (const NetworkError& error) {
-    return {{"unreached", error.what()}};
-  } catch (const Refusal&) {
-    // The coordinator will ask again.
-    if (request.at("is_result")) {
-      launch::make_room_for_result(machine_.dir(), blobs.front().bytes,
-                                   machine_.checkpoints.files_of(plain_name(request.at("job"))));
+    if (!provisional) unmark_provisional(machine_.dir(), name);
+    if (request.at("is_result")) machine_.blobs.drop_cached(blob);
+  };
+  Json answer = Json::object();
+  const std::shared_lock keeping(keeping_);
+  for (const Blob& blob : blobs) {
+    try {
+      keep_blob(blob);
+      continue;
+    } catch (const NoCopy& missing) {
+      answer["no_copy"] = missing.what();
+    } catch (const UnreadableCopy& error) {
+      answer["unreached"] = error.what();
+    } catch (const NetworkError& error) {
+      return {{"unreached", error.what()}};
+    } catch (const Refusal&) {
+      // Only a result that is about to end its job is worth that job's checkpoint. The coordinator asks
+      // again.
+      if (provisional)
+        launch::make_room_for_result(machine_.dir(), blob.bytes,
+                                     machine_.checkpoints.files_of(plain_name(job)));
+      throw;
     }
-    throw;
+    answer["missing"].push_back(blob.hash);
+    if (!request.at("is_result")) break;  // a job needs all of its inputs
   }
-  return {{"paths", paths}};
+  return answer.empty() ? Json{{"paths", paths}} : answer;
 }
 
 Json Requests::on_loop(const std::function<void(const Reply&)>& action) {

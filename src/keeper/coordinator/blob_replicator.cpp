@@ -60,20 +60,37 @@ bool BlobReplicator::secure() const {
          (conditions_.size() > 1 || machines_wanted() == 1);
 }
 
-std::optional<bool> BlobReplicator::survives_without(const Names& lost) {
-  const Roster& roster = leadership_.roster;
-  const auto goes = [&](const Copy& copy) { return std::ranges::count(lost, copy.machine) > 0; };
-  const auto may_return = [&](const Copy& copy) {
-    const Roster::Entry* entry = roster.find(copy.machine);
-    return !goes(copy) && entry != nullptr && entry->state == "down" &&
-           std::ranges::count(charge_.lacking, copy.machine) == 0;
-  };
-  if (std::ranges::none_of(charge_.copies, goes) || std::ranges::any_of(charge_.copies, may_return))
-    return true;
-  if (reread_version_ == roster.version() && !must_reread_)
-    return std::ranges::any_of(conditions_, [&](const auto& holder) { return is_confirmed(holder.first); });
+Names BlobReplicator::confirmed() const {
+  Names names;
+  for (const auto& [name, condition] : conditions_) {
+    if (is_confirmed(name)) names.push_back(name);
+  }
+  return names;
+}
+
+void BlobReplicator::reread() {
   if (!std::exchange(must_reread_, true)) retry_at_ = {};
-  return std::nullopt;
+}
+
+void BlobReplicator::list_need(Account& account, Need need) {
+  const Roster& roster = leadership_.roster;
+  const Names own = machines_of(charge_.copies);
+  const bool is_recorded = need.is_settled || need.holders == own;
+  std::ranges::copy(own.empty() ? charge_.hints : own, std::back_inserter(need.holders));
+  for (const auto& [name, condition] : conditions_) need.holders.push_back(name);
+  if (!account.concerns(need.holders)) return;
+  need.detail = problem_;
+  need.checked = confirmed();
+  need.is_settled = is_recorded && secure();
+  // One that has restarted since may have its files back.
+  std::ranges::copy_if(charge_.lacking, std::back_inserter(need.lacking), [&](const std::string& name) {
+    return judged_version_ == roster.version() || condition_of(name).empty();
+  });
+  // The copy that is left may be the only one.
+  need.is_being_checked =
+      account.parting() == Parting::forget && (must_reread_ || reread_version_ != roster.version());
+  if (need.is_being_checked) reread();
+  account.enter(need);
 }
 
 bool BlobReplicator::is_copying() const {
@@ -89,6 +106,7 @@ void BlobReplicator::hint(const std::string& machine) {
 bool BlobReplicator::absorb(const BlobReplicator& other) {
   if (busy() || !secure() || !other.secure() || conditions_ != other.conditions_) return false;
   charge_.blobs.insert(charge_.blobs.end(), other.charge_.blobs.begin(), other.charge_.blobs.end());
+  read_at_ = other.read_at_;
   return true;
 }
 
@@ -187,7 +205,7 @@ void BlobReplicator::watch_try() {
 
 void BlobReplicator::advance() {
   watch_try();
-  if (refuses_ || busy() || (secure() && !should_spread()) ||
+  if (refuses_ || busy() || (secure() && !must_reread_ && !should_spread()) ||
       (now() < retry_at_ && tried_version_ == leadership_.roster.version()))
     return;
   Names known;
@@ -228,6 +246,7 @@ void BlobReplicator::advance() {
                      {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
+  try_->sources = having;
   if (!is_one_machine()) try_->disks = leadership_.disks;
   try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
   try_->rereads = must_reread_;
@@ -293,6 +312,9 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
         second_answer = std::async(std::launch::async, keep_on, progress.candidates[1]);
       const Json answer =
           order[turn] == 1 && second_answer.valid() ? second_answer.get() : keep_on(candidate);
+      if (auto missing = answer.value("missing", std::set<std::string>());
+          !missing.empty() && (outcome.missing.empty() || missing.size() < outcome.missing.size()))
+        outcome.missing = std::move(missing);
       if (answer.contains("unreached")) {
         // A source that takes no new connections still answers the coordinator, on an old one.
         doubt_sources();
@@ -333,7 +355,22 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   }
   if (holders.empty() && !lost_hash.empty()) outcome.problem = "no machine that is up has a copy";
   if (holders.empty() && outcome.all_answered) outcome.lost_hash = lost_hash;
+  if (!holders.empty()) outcome.missing.clear();
   return outcome;
+}
+
+void BlobReplicator::note_lacking(const Outcome& outcome, const Try& ended) {
+  // Letters do not need each other, as inputs do.
+  const bool has_some = charge_.is_result && !missing_.empty() && missing_.size() < charge_.blobs.size();
+  Names lacking;
+  for (const Copy& copy : has_some ? std::vector<Copy>() : charge_.copies) {
+    const auto lists = [&](const Names& names) { return std::ranges::count(names, copy.machine) > 0; };
+    // A machine that is leaving is asked only as a source.
+    const bool lacks = lists(outcome.lacking) || (!outcome.lost_hash.empty() && lists(ended.sources));
+    if (!conditions_.contains(copy.machine) && (lacks || lists(charge_.lacking)))
+      lacking.push_back(copy.machine);
+  }
+  charge_.lacking = std::move(lacking);
 }
 
 void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
@@ -342,6 +379,9 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     must_reread_ = false;
     reread_version_ = tried_version_;
   }
+  if (ended->rereads || charge_.copies.empty()) read_at_ = now();
+  judged_version_ = tried_version_;
+  missing_ = outcome.missing;
   for (const std::string& name : outcome.silent) leadership_.roster.examine(name);
   out_of_reach_since_ =
       outcome.copies.empty() ? std::optional(out_of_reach_since_.value_or(now())) : std::nullopt;
@@ -370,13 +410,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
                tried_version_ == roster.version();
     if (charge_.recorded && !must_reread_) retry_at_ = now() + 30s;
   }
-  Names lacking;
-  for (const Copy& copy : charge_.copies) {
-    const auto lists = [&](const Names& names) { return std::ranges::count(names, copy.machine) > 0; };
-    if (!conditions_.contains(copy.machine) && (lists(outcome.lacking) || lists(charge_.lacking)))
-      lacking.push_back(copy.machine);
-  }
-  charge_.lacking = std::move(lacking);
+  note_lacking(outcome, *ended);
   if (ended->marks && charge_.recorded) unmark();
   leadership_.wake();
 }

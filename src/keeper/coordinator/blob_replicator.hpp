@@ -3,6 +3,7 @@
 // them.
 #pragma once
 
+#include "keeper/coordinator/account.hpp"
 #include "keeper/coordinator/leadership.hpp"
 
 namespace troth::keeper {
@@ -36,12 +37,18 @@ class BlobReplicator {
   [[nodiscard]] bool is_marked_unaccepted() const { return unmarkings_ > 0; }
   // Some machine could not find the blobs, so check them again, and also look in `hints`.
   void doubt(Names hints);
+  // Makes a try due at once, which has the copies read from their disks.
+  void reread();
 
   // Every copy has been synced and then confirmed, and nothing has happened to its machine since.
   [[nodiscard]] bool secure() const;
-  // Whether a machine other than `lost` has the blobs, or is away and had them when last seen. None while
-  // that is being found out, for which the next try has the copies read from their disks.
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
+  // The machines of which that holds.
+  [[nodiscard]] Names confirmed() const;
+  // When the copies were last made or read.
+  [[nodiscard]] Instant read_at() const { return read_at_; }
+  // Completes `need`, and enters it. Its holders are those that the catalog has, unless it is settled with no
+  // record.
+  void list_need(Account& account, Need need);
   [[nodiscard]] bool busy() const { return try_ != nullptr; }
   // A try is under way, and is the first or has lasted longer than one that fails.
   [[nodiscard]] bool is_copying() const;
@@ -50,6 +57,9 @@ class BlobReplicator {
   [[nodiscard]] Duration out_of_reach_for() const { return now() - out_of_reach_since_.value_or(now()); }
   // The blob that every machine which should have it has lost, if there is one.
   [[nodiscard]] const std::string& lost_hash() const { return lost_hash_; }
+  // The hashes of the blobs that the last try could get from no machine.
+  [[nodiscard]] const std::set<std::string>& missing() const { return missing_; }
+  [[nodiscard]] const Names& hints() const { return charge_.hints; }
   [[nodiscard]] const std::vector<Copy>& copies() const { return charge_.copies; }
   [[nodiscard]] const Names& lacking() const { return charge_.lacking; }
   [[nodiscard]] const std::string& problem() const { return problem_; }
@@ -69,6 +79,7 @@ class BlobReplicator {
     std::map<std::string, std::string> conditions;
     std::string problem;
     std::string lost_hash;
+    std::set<std::string> missing;
     Names silent;
     Names lacking;
     std::string sharing;  // why a machine on the first holder's file system was passed over
@@ -78,6 +89,7 @@ class BlobReplicator {
   // The try that is under way. Its thread has it too.
   struct Try {
     std::vector<Candidate> candidates;
+    Names sources;
     std::shared_ptr<DiskPairs> disks;  // none if the cluster is one machine
     bool asks_all = false;             // that are up
     bool rereads = false;
@@ -101,6 +113,7 @@ class BlobReplicator {
   [[nodiscard]] bool should_spread();
   [[nodiscard]] std::size_t machines_wanted() const;
   [[nodiscard]] bool is_one_machine() const;
+  void note_lacking(const Outcome& outcome, const Try& ended);
   void on_outcome(const Outcome& outcome, std::size_t wanted);
 
   Leadership& leadership_;
@@ -111,6 +124,7 @@ class BlobReplicator {
   std::shared_ptr<Try> try_;
   std::optional<Instant> out_of_reach_since_;
   std::string lost_hash_;
+  std::set<std::string> missing_;
   std::string problem_;
   bool must_reread_ = false;
   bool must_ask_all_ = false;
@@ -118,10 +132,12 @@ class BlobReplicator {
   unsigned unmarkings_ = 0;  // under way
   Action on_unmarked_;
   std::uint64_t tried_version_ = 0;   // of the roster, when the latest try began
+  std::uint64_t judged_version_ = 0;  // the same, for the latest that has ended
   std::uint64_t spread_version_ = 0;  // the same, when should_spread() last looked
   std::uint64_t reread_version_ = 0;  // the same, for the latest that has reread the copies
   std::size_t turn_ = 0;              // how many machines the tries that failed have gone through
   Instant retry_at_;
+  Instant read_at_;
 };
 
 }  // namespace troth::keeper

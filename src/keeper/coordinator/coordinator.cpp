@@ -24,7 +24,6 @@ constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
 constexpr Duration rest_for_each_job = 30us;
-constexpr std::size_t named_jobs = 5;  // in one message
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
 
@@ -36,38 +35,12 @@ std::set<std::string> kept_names_of(const JobRecord& job, const KeptFile& file) 
   return names;
 }
 
-std::string describe_stranded(Names jobs, const Names& machines) {
-  const std::size_t count = jobs.size();
-  jobs.resize(std::min(count, named_jobs));
-  return fmt::format(
-      "the last copies of the results or inputs of {} {} ({}{}) are on {}; start a keeper there until they "
-      "are copied, or give --force to lose them",
-      count, count == 1 ? "job" : "jobs", fmt::join(jobs, ", "), count > named_jobs ? ", ..." : "",
-      fmt::join(machines, ", "));
-}
-
 // Whether its answer could differ if something were set aside.
 bool needs_canvass(const Json& request) {
   const std::string type = request.at("type");
   return request.contains("source_receipts") || type == "lives" || type == "retire" ||
          (type == "forget" && !request.value("force", false)) ||
          (request.contains("receipt") && request.value("life", "").empty());
-}
-
-// "", or why the others could not go on if `machine` stopped now. One that departs may be up and yet be as
-// good as gone, and any machine may become a holder, so all go one at a time.
-std::string need_of_cluster(const Leadership& leadership, const std::string& machine) {
-  const Roster& roster = leadership.roster;
-  if (!roster.departing().empty() && roster.departing() != machine)
-    return roster.departing() + " is being retired first";
-  const Names holders = leadership.machine.uses_site_etcd() ? Names() : leadership.catalog.health().holders;
-  for (const std::string& holder : holders) {
-    if (!roster.is_up(holder)) return holder + ", which holds the catalog, does not answer";
-  }
-  if (std::ranges::count(holders, machine) > 0 && !leadership.catalog_shortfall().empty())
-    return leadership.catalog_shortfall();
-  const auto is_another = [&](const std::string& name) { return name != machine; };
-  return std::ranges::any_of(roster.up(true), is_another) ? "" : "no machine that stays is up";
 }
 
 }  // namespace
@@ -121,17 +94,18 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
       log_line(fmt::format("cannot ask {} what it keeps: {}", machine, error.what()));
     }
   }
-  Names stranded;
+  Account account(Parting::forget, machines, {.is_up = [](const std::string&) { return true; }});
   for (const JobRecord& job : stored.jobs) {
-    const auto is_stranded = [&](const KeptFile& file) {
-      const auto stays = [&](const Copy& copy) {
-        return !goes(copy) && std::ranges::includes(sound[copy.machine], kept_names_of(job, file));
-      };
-      return std::ranges::any_of(file.copies, goes) && std::ranges::none_of(file.copies, stays);
-    };
-    if (std::ranges::any_of(stored.files_of(job), is_stranded)) stranded.push_back(job.submission.id);
+    for (const KeptFile& file : stored.files_of(job)) {
+      Need need{has_ended(job.state) ? Need::Kind::result : Need::Kind::inputs, job.submission.id,
+                machines_of(file.copies)};
+      std::ranges::copy_if(need.holders, std::back_inserter(need.checked), [&](const std::string& name) {
+        return std::ranges::includes(sound[name], kept_names_of(job, file));
+      });
+      account.enter(need);
+    }
   }
-  return stranded.empty() ? "" : describe_stranded(stranded, machines);
+  return account.describe_loss();
 }
 
 Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
@@ -222,8 +196,16 @@ void Coordinator::tick() {
   resume_put_off();
 }
 
+bool Coordinator::awaits_canvass(const Json& request) {
+  // A message that the catalog has lost is set aside before its name can take other bytes.
+  if (request.at("type") == "post" && request.at("emitted") == false && !repairer_.has_canvassed()) {
+    repairer_.release_files();
+    return true;
+  }
+  return needs_canvass(request) && !has_receipt_for_present(request) && repairer_.is_canvassing();
+}
+
 void Coordinator::resume_put_off() {
-  if (put_off_.empty() || repairer_.is_canvassing()) return;
   for (const auto& [request, reply] : std::exchange(put_off_, {})) {
     try {
       handle(request, reply);
@@ -276,8 +258,7 @@ void Coordinator::advance() {
 
 void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
-  if (needs_canvass(request) && !has_receipt_for_present(request) && repairer_.is_canvassing())
-    return (void)put_off_.emplace_back(request, reply);
+  if (awaits_canvass(request)) return (void)put_off_.emplace_back(request, reply);
   if (type == "status" && request.value("census", false))
     return reply({{"up", roster_.count_settled()}, {"problem", catalog_problem()}});
   if (type == "status" && request.value("records", false)) {
@@ -319,7 +300,7 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
   if (life.empty() && request.contains("receipt")) {
     if (const std::string doubt = doubt_of(id, request["receipt"]); !doubt.empty())
       return reply_from_catalog(refusal(doubt), reply);
-    namesakes = names_of(repairer_.set_aside(id));
+    namesakes = names_of(namesakes_of(id));
   }
   if (job == nullptr) {
     if (life.empty()) return reply_from_catalog(refusal("there is no job " + id), reply);
@@ -365,15 +346,25 @@ bool Coordinator::has_receipt_for_present(const Json& request) const {
   return !receipt.empty() && find_job(request.at("job"), receipt) != nullptr;
 }
 
+std::vector<SetAside> Coordinator::namesakes_of(const std::string& id) const {
+  std::vector<SetAside> entries = repairer_.set_aside(id);
+  std::erase_if(entries, [&](const SetAside& entry) {
+    const Job* const job = entry.life.empty() ? nullptr : find_job(id, entry.life);
+    return job != nullptr && (!job->ended() || entry.state == "unlisted");
+  });
+  return entries;
+}
+
 std::string Coordinator::doubt_of(const std::string& id, const std::string& receipt) const {
   const Job* const job = find_job(id, "");
   return doubt_about(id, job == nullptr ? "" : job->record().life, deleted_.may_have(receipt) ? "" : receipt,
-                     repairer_.set_aside(id));
+                     namesakes_of(id));
 }
 
 std::optional<SetAside> Coordinator::find_set_aside(const JobName& name) const {
   if (name.key.empty()) return std::nullopt;
   for (SetAside& entry : repairer_.set_aside(name.id)) {
+    if (entry.state == "unlisted") continue;
     if (JobName(entry.name).key == name.key || entry.result_blob.hash == name.key) return std::move(entry);
   }
   return std::nullopt;
@@ -394,15 +385,20 @@ Json Coordinator::absence_of(const JobName& name) const {
 void Coordinator::list_lives(const Json& request, const Reply& reply) {
   // The deletion of a job takes every result of its life.
   std::multimap<std::string, std::string> others;
-  for (const SetAside& entry : repairer_.set_aside("")) others.emplace(entry.life, entry.name);
+  for (const SetAside& entry : repairer_.set_aside("")) {
+    if (entry.state != "unlisted" && find_job(entry.id, entry.life) != nullptr)
+      others.emplace(entry.life, entry.name);
+  }
   Json lives = Json::array();
   std::map<std::uint64_t, const Job*> chosen;
   const Json receipts = request.value("receipts", Json::object());
   for (const std::string& text : request.value("jobs", Names())) {
     const JobName name(text);
     if (const std::optional<SetAside> entry = find_set_aside(name)) {
-      const bool is_whole =
-          JobName(entry->name).key == entry->life && find_job(name.id, entry->life) == nullptr;
+      if (!entry->is_life_sure && entry->is_being_read)
+        return reply({{"again", entry->name + " is being read"}});
+      const bool is_whole = entry->is_life_sure && JobName(entry->name).key == entry->life &&
+                            find_job(name.id, entry->life) == nullptr;
       lives.push_back({{"job", entry->name},
                        {"life", is_whole ? entry->life : ""},
                        {"result", entry->result_blob.hash},
@@ -441,15 +437,11 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
   for (const std::string& name : machines) {
     if (roster_.is_up(name)) return reply(refusal(name + " is up; stop its keeper first"));
   }
-  Names stranded = force ? Names() : only_on(machines, repairer_.set_aside(""));
-  std::string unsure;
-  for (const auto& [id, job] : jobs_) {
-    const std::optional<bool> survives = force ? true : job->survives_without(machines);
-    if (!survives) unsure = id;
-    if (survives == false) stranded.push_back(id);
+  if (!force) {
+    const Account account = departures_.account_for(Parting::forget, machines);
+    if (!account.doubt().empty()) return reply({{"again", account.doubt()}});
+    if (!account.lets_all_go()) return reply(refusal(account.describe_loss()));
   }
-  if (!unsure.empty()) return reply({{"again", "the copies of job " + unsure + " are being checked"}});
-  if (!stranded.empty()) return reply(refusal(describe_stranded(stranded, machines)));
   for (const std::string& name : machines) roster_.forget(name);
   ledger_.confirm([reply] { reply(Json::object()); });
 }
@@ -460,24 +452,25 @@ void Coordinator::retire(const std::string& machine, const Names& others, const 
   if (entry->state == "down") return reply(refusal(machine + " is down; start it, or use troth forget"));
   if (roster_.count_staying() == (roster_.is_retiring(machine) ? 0 : 1))
     return reply(refusal("the cluster has no other machine"));
-  if (const Names last = only_on({machine}, repairer_.set_aside("")); !last.empty()) {
-    return reply(
-        refusal(fmt::format("{} has the last copy of {}, which is set aside; read it and delete it first",
-                            machine, last.front())));
-  }
-  std::string waiting;
-  for (const auto& [id, job] : jobs_) {
-    if (waiting.empty()) waiting = job->need_of_work(machine);
-  }
-  if (waiting.empty()) waiting = need_of_cluster(leadership_, machine);
-  roster_.retire(machine, !waiting.empty());
+  roster_.retire(machine, roster_.lingers(machine));
   for (const std::string& other : others) {
     if (other != machine && roster_.is_up(other) &&
         (roster_.is_retiring(other) || roster_.count_staying() > 1))
       roster_.retire(other, true);
   }
-  for (const auto& [id, job] : jobs_) {
-    if (waiting.empty()) waiting = job->need_of_files(machine);
+  // Its copies may cease to count once it does not linger, so that calls for another look.
+  std::string waiting;
+  for (bool is_known = false; !is_known;) {
+    const Account account = departures_.account_for(Parting::retire, {machine});
+    const Need* const need = account.need_of(machine);
+    if (need != nullptr && std::ranges::count(need->lacking, machine) > 0 && need->checked.empty()) {
+      return reply(
+          refusal(fmt::format("{} has the last copy of {}, which is set aside and damaged; delete it first",
+                              machine, need->owner)));
+    }
+    waiting = need == nullptr ? "" : need->describe();
+    is_known = need != nullptr || !roster_.lingers(machine);
+    roster_.retire(machine, need != nullptr && need->kind < Need::Kind::inputs);
   }
   if (waiting.empty() && !roster_.let_go(machine)) waiting = "its turn to stop is being recorded";
   reply_if_current({{"waiting", waiting}, {"address", entry->report.member.address}}, reply);
@@ -573,6 +566,7 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .life = name_life(reign_, sequence),
                                           .sequence = sequence,
                                           .submitted_at = unix_seconds(),
+                                          .held = request.value("held", false),
                                           .attempts = resumption.checkpoint.attempt,
                                           .checkpoint = resumption.checkpoint,
                                           .identity = resumption.identity,
@@ -615,6 +609,13 @@ void Coordinator::record_deletion(const std::string& id, const std::string& life
 void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
   if (const std::string token = request.value("token", ""); !token.empty())
     deleted_.old_results.push_back(token);
+  // Damaged letters may name another job's life, so they go by their hashes.
+  if (const auto entry = find_set_aside(JobName(request.at("job"))); entry && !entry->is_life_sure) {
+    for (const KeptFile& annex : entry->annexes) {
+      if (annex.lacking.size() == annex.copies.size())
+        deleted_.old_results.push_back(annex.blobs.front().hash);
+    }
+  }
   record_deletion(request.at("job"), request.at("life"), request.at("result"));
   ledger_.confirm([this, reply] {
     repairer_.note_unwanted();

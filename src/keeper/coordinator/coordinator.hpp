@@ -69,8 +69,12 @@ class Coordinator {
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);
   void handle_for_job(const Json& request, const Reply& reply);
+  // Whether it is to wait until the machines have said what they keep.
+  [[nodiscard]] bool awaits_canvass(const Json& request);
   void resume_put_off();
   [[nodiscard]] bool has_receipt_for_present(const Json& request) const;
+  // What is set aside, and might be meant by that id in place of the catalog's job.
+  [[nodiscard]] std::vector<SetAside> namesakes_of(const std::string& id) const;
   // Why `id` alone must not be taken for the catalog's job, or "".
   [[nodiscard]] std::string doubt_of(const std::string& id, const std::string& receipt) const;
   [[nodiscard]] std::optional<SetAside> find_set_aside(const JobName& name) const;

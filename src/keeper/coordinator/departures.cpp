@@ -18,7 +18,7 @@ constexpr Duration drop_period = 1s;
 }  // namespace
 
 Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active,
-                       const Repairer& repairer, Action resign)
+                       Repairer& repairer, Action resign)
     : leadership_(leadership),
       jobs_(jobs),
       active_(active),
@@ -33,7 +33,13 @@ Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySeq
     const Leaver leaver = entry;
     if (leaver.stage == Leaver::Stage::replaced) replaced_.insert(name);
     if (leaver.stage == Leaver::Stage::retiring && known_.contains(name)) roster.retire(name, true);
+    if (leaver.stage != Leaver::Stage::retiring && !leaver.boot.empty()) noticed_[name] = leaver.boot;
   }
+}
+
+bool Departures::has_had_notice(const Roster::Entry& entry) const {
+  const auto found = noticed_.find(entry.report.member.name);
+  return found != noticed_.end() && found->second == entry.report.member.boot;
 }
 
 void Departures::take_census() {
@@ -46,12 +52,14 @@ void Departures::take_census() {
   });
   std::multimap<Instant, std::string> absent;  // and not replaced, the longest first
   std::size_t newcomers = 0;
-  staying_ = 0;
+  remaining_ = staying_ = 0;
   for (const auto& [name, entry] : roster.entries()) {
     const double notice = entry.report.notice_seconds;
     newcomers += known_.insert(name).second ? 1U : 0U;
     if ((entry.state != "up" || notice > 0) && !replaced_.contains(name))
       absent.emplace(entry.down_since, name);
+    if (notice > 0) noticed_[name] = entry.report.member.boot;
+    if (!has_had_notice(entry) && !roster.is_retiring(name)) ++remaining_;
     if (entry.state == "down") continue;
     if (!roster.is_retiring(name)) {
       ++staying_;
@@ -67,6 +75,10 @@ void Departures::take_census() {
     if (notice > 0 && !own.cut_by)
       own.cut_by = now() + std::chrono::duration_cast<Duration>(std::chrono::duration<double>(notice / 2));
   }
+  std::erase_if(noticed_, [&](const auto& each) {
+    return roster.find(each.first) == nullptr || !has_had_notice(*roster.find(each.first));
+  });
+  if (leaving_.empty()) trials_.reset();
   if (staying_ == 0) gathered_at_ = {};
   for (auto next = absent.begin(); next != absent.end() && newcomers > 0; ++next, --newcomers)
     replaced_.insert(next->second);
@@ -138,82 +150,103 @@ void Departures::advance() {
   }
 }
 
-void Departures::find_needs(Needs& needs) const {
-  const auto note = [&](const std::string& machine, const auto& describe) {
-    if (const auto need = needs.find(machine); need != needs.end() && need->second.empty())
-      need->second = describe();
-  };
-  const auto is_short = [&](const std::vector<Copy>& copies) {
-    return std::ranges::any_of(copies, [&](const Copy& copy) { return needs.contains(copy.machine); }) &&
-           std::cmp_less(
-               std::ranges::count_if(
-                   copies, [this](const Copy& copy) { return leadership_.roster.stays(copy.machine); }),
-               std::min<std::size_t>(staying_, 2));
-  };
-  for (const auto& each : active_) {
-    for (const std::string& machine : each.second->machines_in_use())
-      note(machine, [&] { return each.second->need_of_work(machine); });
+// One that departs may be up and yet be as good as gone, and any machine may become a holder, so all go one
+// at a time.
+std::string Departures::need_of_cluster(const std::string& machine) const {
+  const Roster& roster = leadership_.roster;
+  if (!roster.departing().empty() && roster.departing() != machine)
+    return roster.departing() + " is being retired first";
+  const Names names = holders();
+  for (const std::string& holder : names) {
+    if (!roster.is_up(holder)) return holder + ", which holds the catalog, does not answer";
   }
-  const auto note_short = [&](const std::vector<KeptFile>& files, const auto& describe) {
-    for (const KeptFile& file : files) {
-      if (!is_short(file.copies)) continue;
-      for (const Copy& copy : file.copies) note(copy.machine, [&] { return describe(copy.machine); });
-    }
-  };
-  for (const auto& [id, job] : jobs_)
-    note_short(job->kept_files(), std::bind_front(&Job::need_of_files, job.get()));
-  for (const SetAside& entry : repairer_.set_aside("")) {
-    note_short(entry.kept_files(),
-               [&](const std::string&) { return entry.name + ", which is set aside, must be copied"; });
+  if (std::ranges::count(names, machine) > 0 && !leadership_.catalog_shortfall().empty())
+    return leadership_.catalog_shortfall();
+  if (roster.up(true).empty()) return "no machine that stays is up";
+  // A new coordinator ends every attempt.
+  for (const auto& [sequence, job] : machine == leadership_.machine.self.name ? active_ : JobsBySequence()) {
+    if (job->attempt() == nullptr || (job->can_move() && !may_resign_)) continue;
+    return fmt::format("it coordinates job {} until that {}", job->record().submission.id,
+                       job->can_move() ? "has saved its work" : "ends");
+  }
+  return "";
+}
+
+// These come last, since they can end only when all else has.
+void Departures::list_duties(Account& drained) const {
+  // A catalog needs two machines. If only one stays, another holds it to the end, and goes last.
+  const Names names = holders();
+  const bool cannot_move = remaining_ == 1 && names.size() <= 2 &&
+                           std::ranges::any_of(names, std::bind_front(&Roster::stays, &leadership_.roster));
+  const bool is_last = drained.lets_all_go();
+  for (const std::string& name : drained.machines()) {
+    std::string duty;
+    // Another coordinator may have given it more to keep.
+    if (leadership_.is_ailing()) duty = "the catalog does not answer";
+    if (name == leadership_.machine.self.name && (may_resign_ || !is_last)) duty = "it coordinates";
+    if (std::ranges::count(names, name) > 0 && !(cannot_move && is_last)) duty = "it holds the catalog";
+    if (staying_ == 0) duty = "no machine that stays is up";
+    if (!duty.empty() && (staying_ == 0 || drained.need_of(name) == nullptr))
+      drained.enter({Need::Kind::cluster, "", {name}, duty});
   }
 }
 
+Account Departures::account_for(Parting parting, const Names& machines) {
+  take_census();
+  // A machine that is forgotten is no reason to wait for one that is leaving, which waits for its own files.
+  const auto is_up = parting == Parting::forget ? &Roster::is_up : &Roster::stays;
+  Account account(parting, machines, {remaining_, std::bind_front(is_up, &leadership_.roster)});
+  // The whole cluster stops, so all stays where it is.
+  if (parting == Parting::drain && noticed_.size() == leadership_.roster.entries().size()) {
+    if (!have_jobs_stopped())
+      account.enter({Need::Kind::cluster, "", machines, "the jobs are saving their work"});
+    return account;
+  }
+  if (parting == Parting::retire && !trials_) trials_.emplace(leadership_);
+  for (const auto& [id, job] : jobs_) {
+    job->list_needs(account);
+    if (parting == Parting::retire && job->accepted() && !job->ended()) trials_->list_need(*job, account);
+  }
+  repairer_.list_needs(account);
+  if (parting == Parting::drain) list_duties(account);
+  for (const std::string& name : parting == Parting::retire ? machines : Names()) {
+    if (const std::string need = need_of_cluster(name); !need.empty())
+      account.enter({Need::Kind::cluster, "", {name}, need});
+  }
+  return account;
+}
+
 void Departures::release_drained() {
-  Needs needs;
+  Names drained;
   for (const auto& [name, leaver] : leaving_) {
-    if (leaver.cut_by) needs[name] = "";
+    if (leaver.cut_by) drained.push_back(name);
   }
-  if (needs.empty()) return;
-  if (staying_ == 0) {
-    for (auto& [name, need] : needs) need = have_jobs_stopped() ? "" : "the jobs are saving their work";
-  } else {
-    find_needs(needs);
-    const std::string& self = leadership_.machine.self.name;
-    // A catalog needs two machines. If only one stays, another holds it to the end, and goes last.
-    const Names names = holders();
-    const bool cannot_move =
-        staying_ == 1 && names.size() <= 2 &&
-        std::ranges::any_of(names, [this](const auto& name) { return leadership_.roster.stays(name); });
-    const bool is_last = std::ranges::all_of(needs, [](const auto& each) { return each.second.empty(); });
-    const bool has_heard_all = repairer_.has_heard_all();
-    for (auto& [name, need] : needs) {
-      if (!need.empty()) continue;
-      if (!has_heard_all) need = "the machines are being asked what they keep";
-      if (name == self && (may_resign_ || !is_last)) need = "it coordinates";
-      if (std::ranges::count(names, name) > 0 && !(cannot_move && is_last)) need = "it holds the catalog";
-    }
+  if (drained.empty()) return;
+  const Account account = account_for(Parting::drain, drained);
+  for (const std::string& name : drained) {
+    const Need* const need = account.need_of(name);
+    leaving_.at(name).need = need == nullptr ? "" : need->describe();
   }
-  for (auto& [name, need] : needs) leaving_.at(name).need = std::move(need);
 }
 
 void Departures::drop_dead() {
   Roster& roster = leadership_.roster;
   if (now() < next_drop_) return;
   next_drop_ = now() + drop_period;
-  Needs needs;
+  Names dead;
+  const Names holding = holders();
   for (const auto& [name, entry] : roster.entries()) {
-    if (entry.state == "down" && !leadership_.tree.reaches(name) &&
+    if (entry.state == "down" && !leadership_.tree.reaches(name) && std::ranges::count(holding, name) == 0 &&
         (replaced_.contains(name) || entry.down_since < now() - longest_listed_dead))
-      needs[name] = "";
+      dead.push_back(name);
   }
   // With fewer than two machines, a result would no longer need two.
-  if (needs.empty() || roster.up(true).size() < 2 || leadership_.is_ailing() ||
+  if (dead.empty() || roster.up(true).size() < 2 || leadership_.is_ailing() ||
       std::ranges::any_of(active_, [](const auto& each) { return each.second->misses_machines(); }))
     return;
-  for (const std::string& holder : holders()) needs.erase(holder);
-  find_needs(needs);
-  for (const auto& [name, need] : needs) {
-    if (!need.empty()) continue;
+  const Account account = account_for(Parting::drop, dead);
+  for (const std::string& name : dead) {
+    if (account.need_of(name) != nullptr) continue;
     log_line(fmt::format("{} leaves the list, since it has been {}", name,
                          replaced_.contains(name) ? "replaced" : "down for an hour"));
     roster.drop(name);
@@ -227,6 +260,12 @@ void Departures::tick() {
   drop_dead();
   Json listed;
   for (const std::string& name : replaced_) listed[name] = Leaver{.stage = Leaver::Stage::replaced};
+  // The next coordinator must not wait for those that have gone.
+  for (const auto& [name, boot] : noticed_) {
+    if (leadership_.roster.find(name) != nullptr && !leaving_.contains(name))
+      listed[name] =
+          Leaver{boot, replaced_.contains(name) ? Leaver::Stage::replaced : Leaver::Stage::draining};
+  }
   for (const auto& [name, leaver] : leaving_) {
     using enum Leaver::Stage;
     // If none stays, the catalog had better stay where it is.

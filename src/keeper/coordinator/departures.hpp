@@ -5,25 +5,28 @@
 // them, while the Repairer copies their files and the catalog replaces its members. A new coordinator ends
 // every attempt, so one that is leaving has every job make its cut, starts none, and resigns.
 //
-// Nothing here is needed for safety, or is in the catalog: a machine that goes too soon has only failed. The
-// next coordinator learns of notice from the reports, and of retirements from the board.
+// The disk of a machine that has been let go may be destroyed, and account_for() alone lets one go. Nothing
+// here is in the catalog: the next coordinator learns who is leaving from the reports and the board.
 #pragma once
 
 #include "keeper/coordinator/job_queue.hpp"
 #include "keeper/coordinator/repairer.hpp"
+#include "keeper/coordinator/start_trials.hpp"
 
 namespace troth::keeper {
 
 class Departures {
  public:
   // Requires: the tree still has the last coordinator's board.
-  Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active, const Repairer& repairer,
+  Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active, Repairer& repairer,
              Action resign);
 
   // Tells the jobs that run what is asked of them.
   void advance();
   // Lets go of the machines that nothing needs any more.
   void tick();
+  // What is still needed of those machines, if they go in that way. It sets off the checks that it lacks.
+  [[nodiscard]] Account account_for(Parting parting, const Names& machines);
   // Why no attempt may begin, or "".
   [[nodiscard]] const std::string& hold_up() const { return hold_up_; }
   // Null if the machine has had no notice, and otherwise what it still waits for.
@@ -35,29 +38,33 @@ class Departures {
     std::optional<Instant> cut_by;  // if it has had notice
     std::string need = "it has just had notice";
   };
-  using Needs = std::map<std::string, std::string>;  // by machine
 
   void take_census();
   [[nodiscard]] std::optional<Demand> demand_of(const Job& job) const;
   [[nodiscard]] bool should_resign() const;
   [[nodiscard]] bool have_jobs_stopped() const;
   [[nodiscard]] Names holders() const;
-  // Fills in why each of those machines cannot go.
-  void find_needs(Needs& needs) const;
+  [[nodiscard]] bool has_had_notice(const Roster::Entry& entry) const;
+  // "", or why the others could not go on if `machine` retired now.
+  [[nodiscard]] std::string need_of_cluster(const std::string& machine) const;
+  void list_duties(Account& drained) const;
   void release_drained();
   void drop_dead();
 
   Leadership& leadership_;
   const Jobs& jobs_;
   const JobsBySequence& active_;
-  const Repairer& repairer_;
+  Repairer& repairer_;
   const Action resign_;
   const bool may_resign_;  // not if it was elected although it was leaving
   std::uint64_t census_version_ = 0;
   std::map<std::string, Leaving> leaving_;
-  std::size_t staying_ = 0;  // that are not down
-  Instant gathered_at_;      // until then, more machines may be about to join those that leave
-  Instant gathers_until_;    // at the latest
+  std::map<std::string, std::string> noticed_;  // the boot in which each machine had notice
+  std::optional<StartTrials> trials_;           // while any machine retires
+  std::size_t remaining_ = 0;                   // that neither retire nor have had notice
+  std::size_t staying_ = 0;                     // those of them that are not down
+  Instant gathered_at_;    // until then, more machines may be about to join those that leave
+  Instant gathers_until_;  // at the latest
   std::string hold_up_;
   std::set<std::string> known_;
   std::set<std::string>

@@ -48,6 +48,10 @@ void Job::tend_crew() {
       stop(stopped_to_narrow, true);
     }
   }
+  review_crew();
+}
+
+void Job::review_crew() {
   // Reports come at each start of a group, and only a machine that is leaving need be looked at for those.
   if (std::exchange(crew_version_, leadership_.roster.version()) != crew_version_ || crew_.is_vacating() ||
       record_.held || !reclaimed_.empty())
@@ -87,7 +91,7 @@ bool Job::crew_follows(const Grant& grant) {
   const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
   const bool suffices = std::ranges::none_of(current_->run.working(), is_reclaimed) &&
                         own_machines().size() >= reclaimed_.size() + record_.submission.least_machines;
-  tend_crew();
+  review_crew();
   return suffices || grant.action != Grant::Action::give_way;
 }
 

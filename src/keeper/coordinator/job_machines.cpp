@@ -201,23 +201,6 @@ bool Job::misses_machines() const {
          (root_at_ || !placement_.has_enough(leadership_.roster.fleet()));
 }
 
-Names Job::machines_in_use() const {
-  Names names = record_.checkpoint.attempt > 0 ? checkpointed_on_ : Names();
-  std::ranges::copy(crew_.machines(), std::back_inserter(names));
-  if (current_) std::ranges::copy(current_->run.order().machines, std::back_inserter(names));
-  return names;
-}
-
-std::string Job::need_of_work(const std::string& machine) const {
-  if (ended()) return "";
-  const std::string job = "job " + record_.submission.id;
-  if (current_ && std::ranges::count(current_->run.order().machines, machine) > 0)
-    return job + (can_move() ? " runs there until it has saved its work" : " runs there until it ends");
-  if (crew_.exists() && crew_.record()->boots.contains(machine)) return job + " runs a group there";
-  if (record_.checkpoint.attempt == 0 || std::ranges::count(checkpointed_on_, machine) == 0) return "";
-  return job + " has its checkpoint there" + (waiting_.empty() ? "" : ": " + waiting_);
-}
-
 void Job::record_holders(const Names& machines) {
   const bool is_recorded = record_.submission.machines > 0 || machines.size() <= most_recorded_machines;
   record_.checkpointed_on = is_recorded ? machines : Names();
@@ -243,6 +226,7 @@ void Job::order_attempt() {
     }
   }
   mover_.reset();
+  shelter_ = {};
   publish(order_prefix, order);
   publish(signal_prefix, current_->signal);
 }
@@ -262,6 +246,7 @@ void Job::shelter_checkpoint() {
   const Roster& roster = leadership_.roster;
   if (mover_) {
     if (!mover_->advance()) return;
+    shelter_ = mover_->findings();
     if (const std::string problem = mover_->problem(); !problem.empty()) {
       log_line(fmt::format("job {}: its checkpoint lacks a copy: {}", record_.submission.id, problem));
       sheltered_version_ = 0;
@@ -280,6 +265,19 @@ void Job::shelter_checkpoint() {
   sheltered_version_ = roster.version();
   Names staying = roster.up(true);
   if (staying.empty()) return;
+  // An attempt may stop while its last checkpoint is being recorded.
+  std::ranges::copy_if(
+      record_.checkpointed_on, std::back_inserter(checkpointed_on_),
+      [this](const std::string& name) { return std::ranges::count(checkpointed_on_, name) == 0; });
+  // One that is leaving may have been spared while too few that stay were up.
+  std::set<std::string> spared;
+  for (const Names& holders : shelter_.holders) {
+    std::ranges::copy_if(holders, std::inserter(spared, spared.end()),
+                         std::bind_front(&Roster::is_retiring, &roster));
+  }
+  Names sources = checkpointed_on_;
+  for (const std::string& name : sources) spared.erase(name);
+  sources.insert(sources.end(), spared.begin(), spared.end());
   // Those that replace a holder are others at each try, and for each job.
   std::ranges::shuffle(staying, std::minstd_rand(std::random_device()()));
   Names targets =
@@ -291,8 +289,7 @@ void Job::shelter_checkpoint() {
   if (const auto apart = std::ranges::find_if(staying, is_apart);
       apart != staying.end() && std::ranges::none_of(targets, is_apart))
     targets.push_back(*apart);
-  mover_ =
-      std::make_unique<PartMover>(leadership_, idle_order(), PartMover::Charge{checkpointed_on_, targets, 2});
+  mover_ = std::make_unique<PartMover>(leadership_, idle_order(), PartMover::Charge{sources, targets, 2});
   publish(order_prefix, mover_->order());
 }
 

@@ -67,11 +67,10 @@ std::string KeptFiles::problem() const {
   return "";
 }
 
-// Every file is asked, so that all are checked at once.
-std::optional<bool> KeptFiles::survives_without(const Names& lost) {
-  std::optional<bool> all = true;
-  for (auto& [hash, file] : files_) all = std::min(all, file.survives_without(lost));
-  return all;
+void KeptFiles::list_needs(Account& account, Need::Kind kind, const std::vector<KeptFile>& recorded) {
+  std::map<std::string_view, Names> holders;
+  for (const KeptFile& file : recorded) holders[file.blobs.front().hash] = machines_of(file.copies);
+  for (auto& [hash, file] : files_) file.list_need(account, {kind, job_, std::move(holders[hash])});
 }
 
 void KeptFiles::list_kept(const std::string& machine, Names& names) const {

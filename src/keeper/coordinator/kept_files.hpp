@@ -29,8 +29,9 @@ class KeptFiles {
   [[nodiscard]] bool out_of_reach() const;
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] std::string problem() const;
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   void list_kept(const std::string& machine, Names& names) const;
+  // `recorded` are those of the files that the catalog has.
+  void list_needs(Account& account, Need::Kind kind, const std::vector<KeptFile>& recorded);
 
  private:
   [[nodiscard]] bool any(const std::function<bool(const BlobReplicator&)>& holds) const;

@@ -12,6 +12,8 @@ constexpr std::size_t most_letters_listed = 1000;
 // A page is copied again as a whole, to one machine.
 constexpr std::uint64_t full_page_bytes = std::uint64_t{256} << 20;
 constexpr std::chrono::seconds batch_patience{30};
+// A sender asks several times, and one reading of its copies serves for all.
+constexpr std::chrono::seconds reading_life{1};
 
 Json waiting_for(const std::string& why) { return {{"waiting", why}}; }
 Json objection(const std::string& why) { return {{"objection", why}}; }
@@ -23,6 +25,16 @@ bool has_room(const MailPage& page, std::size_t letters) {
                                std::mem_fn(&Blob::bytes)) < full_page_bytes;
 }
 
+MailPage with_only(const MailPage& page, const std::function<bool(const std::string& hash)>& keeps) {
+  MailPage part{{.copies = page.file.copies, .lacking = page.file.lacking}};
+  for (std::size_t row = 0; row < page.entries.size(); ++row) {
+    if (!keeps(page.file.blobs[row].hash)) continue;
+    part.file.blobs.push_back(page.file.blobs[row]);
+    part.entries.push_back(page.entries[row]);
+  }
+  return part;
+}
+
 }  // namespace
 
 Mailbox::Mailbox(Leadership& leadership, std::string job, std::string life, std::vector<MailPage> pages)
@@ -31,6 +43,9 @@ Mailbox::Mailbox(Leadership& leadership, std::string job, std::string life, std:
       life_(std::move(life)),
       lifetime_(leadership.machine.loop),
       pages_(std::move(pages)) {
+  // A split may have been cut short between its two writes.
+  for (auto page = pages_.rbegin(); page != pages_.rend(); ++page)
+    *page = with_only(*page, [this](const std::string& hash) { return hashes_.insert(hash).second; });
   for (std::uint32_t page = 0; page < pages_.size(); ++page) {
     files_.add(pages_[page].file, {}, true);
     recorded_copies_.push_back(pages_[page].file.copies);
@@ -56,8 +71,9 @@ Letter Mailbox::letter_at(bool is_emitted, std::size_t position) {
   const auto [page, row] = kind(is_emitted).places[position];
   Letter letter{pages_[page].entries[row].name, pages_[page].file.blobs[row]};
   letter.bytes = letter.blob.bytes - letter_line(job_, life_, is_emitted, letter.name).size();
-  letter.may_be_lost = !replicator_of(page).lost_hash().empty();
-  for (const Copy& copy : replicator_of(page).copies()) {
+  const BlobReplicator& copies = replicator_of(page);
+  letter.may_be_lost = !copies.lost_hash().empty() && copies.missing().contains(letter.blob.hash);
+  for (const Copy& copy : copies.copies()) {
     const Roster::Entry* const entry = leadership_.roster.find(copy.machine);
     if (entry == nullptr || entry->state == "down") continue;
     Names& addresses = letter.addresses;
@@ -86,10 +102,14 @@ Json Mailbox::post(const Post& post, Door door) {
   Post fresh{post.is_emitted, {}, post.from};
   std::set<std::string> batches;
   bool all_kept = true;
+  Json doubt;
   for (const Letter& letter : post.letters) {
     if (const std::vector<Letter> kept = named(post.is_emitted, letter.name); !kept.empty()) {
       if (kept.front().blob.hash != letter.blob.hash)
         return objection(launch::second_value_error(post.is_emitted, letter.name));
+      Json standing =
+          keep_again(letters.places[letters.positions.at(letter.name)].page, letter.blob.hash, post);
+      if (!standing.is_null() && !doubt.contains("missing")) doubt = std::move(standing);
       continue;
     }
     all_kept = false;
@@ -100,12 +120,34 @@ Json Mailbox::post(const Post& post, Door door) {
       fresh.letters.push_back(letter);
     }
   }
-  if (all_kept) return {{"kept", true}};
+  if (all_kept) return doubt.is_null() ? Json{{"kept", true}} : doubt;
   if (door == Door::shut) return objection(fmt::format("job {} has ended", job_));
   if (door == Door::shut_for_now) return waiting_for("");
   Json standing = waiting_for("");
   for (const std::string& batch : batches) standing = advance(batch);
   return fresh.letters.empty() ? standing : begin(fresh);
+}
+
+Json Mailbox::keep_again(std::uint32_t page, const std::string& hash, const Post& post) {
+  BlobReplicator& copies = replicator_of(page);
+  // A job that goes back to a checkpoint emits many files again, and should not wait for all to be read.
+  const bool is_fresh = post.is_emitted || now() < copies.read_at() + reading_life;
+  if (is_fresh && (resent_.contains(hash) ? copies.secure() : !copies.confirmed().empty())) {
+    resent_.erase(hash);
+    // The job must not be sent to the machines that have lost it.
+    if (files_.update(pages_[page].file)) write(page);
+    return recorded_copies_[page] == pages_[page].file.copies ? Json() : waiting_for("");
+  }
+  if (!copies.busy() && copies.missing().contains(hash)) {
+    if (resent_.erase(hash) > 0 || post.from.empty())
+      return {{"missing", leadership_.machine.self.name}, {"waiting", copies.problem()}};
+    resent_.insert(hash);
+    copies.hint(post.from);
+    copies.reread();
+  }
+  if (!is_fresh) copies.reread();
+  copies.advance();
+  return waiting_for(copies.problem());
 }
 
 Json Mailbox::begin(const Post& fresh) {
@@ -122,6 +164,7 @@ Json Mailbox::begin(const Post& fresh) {
   for (const Letter& letter : fresh.letters) {
     file.blobs.push_back(letter.blob);
     kind(fresh.is_emitted).arriving[letter.name] = batch;
+    arriving_hashes_.insert(letter.blob.hash);
   }
   batches_[batch].post = fresh;
   arriving_.add(file, {fresh.from}, true);
@@ -179,11 +222,15 @@ void Mailbox::record(const std::string& batch) {
 void Mailbox::drop(const std::string& batch) {
   arriving_.remove(batch);
   const Post post = std::move(batches_.extract(batch).mapped().post);
-  for (const Letter& letter : post.letters) kind(post.is_emitted).arriving.erase(letter.name);
+  for (const Letter& letter : post.letters) {
+    kind(post.is_emitted).arriving.erase(letter.name);
+    arriving_hashes_.erase(letter.blob.hash);
+  }
 }
 
 // Writes land in order, so all that was indexed before this one is recorded with it.
 void Mailbox::write(std::uint32_t page) {
+  if (is_erased_) return;
   leadership_.ledger.write(mail_key(life_, page), pages_[page].text(),
                            lifetime_.bind([this, page, copies = pages_[page].file.copies,
                                            sent = sent_.places.size(), emitted = emitted_.places.size()] {
@@ -194,9 +241,35 @@ void Mailbox::write(std::uint32_t page) {
                            }));
 }
 
+// The new page is written first, so that the catalog never lacks a letter.
+void Mailbox::split(std::uint32_t page) {
+  const MailPage whole = pages_[page];
+  const Names hints = replicator_of(page).hints();
+  const auto is_missing = [missing = replicator_of(page).missing()](const std::string& hash) {
+    return missing.contains(hash);
+  };
+  files_.remove(whole.file.blobs.front().hash);
+  pages_[page] = with_only(whole, std::not_fn(is_missing));
+  pages_.push_back(with_only(whole, is_missing));
+  recorded_copies_.push_back(recorded_copies_[page]);
+  for (const MailPage::Entry& entry : pages_.back().entries) {
+    log_line(fmt::format("job {}: no machine that is up gives a copy of {}", job_,
+                         launch::describe_letter(entry.is_emitted, entry.name)));
+  }
+  for (const std::uint32_t each : {static_cast<std::uint32_t>(pages_.size() - 1), page}) {
+    files_.add(pages_[each].file, hints, true);
+    for (std::uint32_t row = 0; row < pages_[each].entries.size(); ++row) index({each, row});
+    write(each);
+  }
+}
+
 void Mailbox::repair() {
   for (auto next = batches_.begin(); next != batches_.end();) {
     if (const auto& [hash, batch] = *next++; now() > batch.asked_at + batch_patience) drop(std::string(hash));
+  }
+  for (std::uint32_t page = 0; page < pages_.size(); ++page) {
+    const std::size_t missing = replicator_of(page).missing().size();
+    if (missing > 0 && missing < pages_[page].entries.size()) split(page);
   }
   arriving_.advance();
   files_.advance();
@@ -206,8 +279,16 @@ void Mailbox::repair() {
 }
 
 void Mailbox::erase() {
+  is_erased_ = true;
   for (std::size_t page = 0; page < pages_.size(); ++page)
     leadership_.ledger.write(mail_key(life_, page), std::nullopt, [] {});
+}
+
+void Mailbox::list_needs(Account& account) {
+  std::vector<KeptFile> recorded;
+  list_files(recorded);
+  files_.list_needs(account, Need::Kind::letters, recorded);
+  if (account.parting() != Parting::forget) arriving_.list_needs(account, Need::Kind::letters, {});
 }
 
 void Mailbox::list_files(std::vector<KeptFile>& files) const {

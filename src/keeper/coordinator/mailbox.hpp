@@ -2,9 +2,11 @@
 //
 // Invariants:
 // 1. The catalog gets a letter once two machines have synced it, and nobody is told of it before that. A copy
-//    that never got so far stays on its disk until the job is deleted, and is never read.
+//    that the catalog lacks is set aside until the job is deleted.
 // 2. The first letter of a name that is written stays its only one.
 // 3. None is written after the job's end has been, so whoever sees that end has seen them all.
+// 4. A letter of which no copy can be had holds up no other. It moves to a page of its own, which goes on
+//    naming the machines that had it.
 #pragma once
 
 #include "folder/letter.hpp"
@@ -33,10 +35,12 @@ class Mailbox {
 
   // Has the copies checked and made again, if that is due.
   void repair();
-  // Nothing may be called afterwards that writes.
+  // Nothing is written afterwards.
   void erase();
   [[nodiscard]] KeptFiles& files() { return files_; }
   [[nodiscard]] bool keeps(const std::string& hash) const { return hashes_.contains(hash); }
+  [[nodiscard]] bool awaits(const std::string& hash) const { return arriving_hashes_.contains(hash); }
+  void list_needs(Account& account);
   // Adds them with the holders that the catalog has.
   void list_files(std::vector<KeptFile>& files) const;
 
@@ -62,6 +66,9 @@ class Mailbox {
   [[nodiscard]] BlobReplicator& replicator_of(std::uint32_t page);
   [[nodiscard]] Letter letter_at(bool is_emitted, std::size_t position);
   void index(Place place);
+  // Returns null if the page has a copy of the letter, and otherwise how it stands.
+  [[nodiscard]] Json keep_again(std::uint32_t page, const std::string& hash, const Post& post);
+  void split(std::uint32_t page);
   [[nodiscard]] Json begin(const Post& fresh);
   [[nodiscard]] Json advance(const std::string& batch);
   [[nodiscard]] std::uint32_t shelve(const std::string& batch);
@@ -77,6 +84,9 @@ class Mailbox {
   std::vector<std::vector<Copy>> recorded_copies_;  // of each page
   std::map<Names, std::uint32_t> open_pages_;       // by their holders
   std::set<std::string> hashes_;
+  std::set<std::string> arriving_hashes_;
+  std::set<std::string> resent_;  // the hashes of lost letters that their senders have put on a machine again
+  bool is_erased_ = false;
   Kind sent_;
   Kind emitted_;
   std::map<std::string, Batch> batches_;

@@ -156,6 +156,14 @@ bool PartMover::is_complete() const {
   return std::ranges::all_of(parts_, [this](const Part& part) { return is_placed(part); });
 }
 
+Shelter PartMover::findings() const {
+  Shelter found{version_};
+  std::ranges::transform(parts_, std::back_inserter(found.holders), &Part::holders);
+  for (std::size_t position = 0; position < order().machines.size(); ++position)
+    found.boots[order().machines[position]] = order().boots[position];
+  return found;
+}
+
 Names PartMover::needed() const {
   std::set<std::string> wanted;
   for (const Part& part : parts_) {

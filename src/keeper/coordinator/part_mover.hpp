@@ -12,8 +12,9 @@ namespace troth::keeper {
 
 // What is known of the checkpoint of a job that does not run.
 struct Shelter {
-  std::uint64_t version = 0;   // of the roster, when the machines were asked
-  std::vector<Names> holders;  // of each part
+  std::uint64_t version = 0;                 // of the roster, when the machines were asked
+  std::vector<Names> holders;                // of each part
+  std::map<std::string, std::string> boots;  // in which they had it
 };
 
 class PartMover {
@@ -37,6 +38,7 @@ class PartMover {
   [[nodiscard]] bool has_moved_any() const { return has_moved_any_; }
   // The targets that have parts, and the sources that may have some which those lack.
   [[nodiscard]] Names needed() const;
+  [[nodiscard]] Shelter findings() const;
 
  private:
   struct Part {
@@ -61,6 +63,7 @@ class PartMover {
   bool wants_two_domains_ = false;
   const Run run_;
   const Instant began_ = now();
+  const std::uint64_t version_ = leadership_.roster.version();
   Lifetime lifetime_;
   std::vector<Part> parts_;
   std::set<std::string> heard_;

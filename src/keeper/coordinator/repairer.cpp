@@ -76,19 +76,22 @@ void Repairer::guard_set_aside() {
   // A machine that is yet to report may have the second copy.
   if (awaits_any()) return;
   canvass_ends_.reset();
+  has_canvassed_ = true;
   if (roster.any_suspect().empty()) copier_.take(entries);
 }
 
 // Tells machines which kept files are still wanted, and which jobs have been deleted. The other files belong
 // to jobs that have ended or been deleted, or have been replaced while their machine was away.
 void Repairer::release_files() {
-  if (releasing_ || leadership_.is_ailing()) return;
+  if (asked_.size() == Tree::fan_out || leadership_.is_ailing()) return;
   ticks_since_release_ = 0;
   note_superseded();
   std::vector<Release> releases = due_releases();
   if (releases.empty()) return;
-  releasing_ = true;
-  leadership_.ledger.confirm([this, releases = std::move(releases)] { send(releases); });
+  for (const Release& release : releases) asked_.insert(release.machine);
+  leadership_.ledger.confirm([this, releases = std::move(releases)] {
+    for (const Release& release : releases) send(release);
+  });
 }
 
 // The files of such a job stay, but a stopped cluster must not give them for the later job's.
@@ -138,7 +141,7 @@ Lives Repairer::take_revived(Told& told) const {
   return done;
 }
 
-const Job* Repairer::job_of(const Stray& stray) const {
+Job* Repairer::job_of(const Stray& stray) const {
   const auto found = jobs_.find(stray.job);
   return found != jobs_.end() && found->second->record().life == stray.life ? found->second.get() : nullptr;
 }
@@ -150,6 +153,7 @@ bool Repairer::is_spent(const Stray& stray) const {
   if (stray.is_annex) {
     const Job* const job = job_of(stray);
     return (!stray.token.empty() && std::ranges::count(deleted_.old_results, stray.token) > 0) ||
+           (stray.is_damaged && std::ranges::count(deleted_.old_results, hash) > 0) ||
            abandoned_.contains(stray.token) || (job != nullptr && job->keeps(hash));
   }
   if (stray.is_result) {
@@ -209,8 +213,10 @@ bool Repairer::is_canvassing() {
 
 bool Repairer::is_set_aside(const Stray& stray) const {
   if (is_spent(stray) || (!stray.life.empty() && deleted_.lives.contains(stray.life))) return false;
+  if (Job* const job = job_of(stray))
+    return stray.is_annex ? !job->mailbox().awaits(stray.blob.hash)
+                          : stray.is_result && !stray.is_provisional;
   if (stray.is_annex) return true;
-  if (const Job* const job = job_of(stray)) return stray.is_result && !stray.is_provisional && job->ended();
   return stray.is_result || (!stray.life.empty() && !is_early(stray.life));
 }
 
@@ -222,10 +228,19 @@ std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
     for (const Stray& stray : *strays) {
       if ((!id.empty() && stray.job != id) || !is_set_aside(stray)) continue;
       const Job* const job = job_of(stray);
-      found.push_back({name, stray, job != nullptr && job->record().state == "done", job != nullptr});
+      const bool is_taken = job != nullptr && (job->record().state == "done" || !job->ended());
+      found.push_back({name, stray, is_taken, job != nullptr});
     }
   }
   return group_strays(found);
+}
+
+void Repairer::list_needs(Account& account) {
+  copier_.list_needs(set_aside(""), account);
+  if (!awaits_any()) return;
+  account.enter({.kind = Need::Kind::unheard,
+                 .holders = {account.machines().begin(), account.machines().end()},
+                 .is_being_checked = true});
 }
 
 Sighting Repairer::sight_result(const std::string& life, const std::string& hash) const {
@@ -235,6 +250,7 @@ Sighting Repairer::sight_result(const std::string& life, const std::string& hash
     const std::vector<Stray>* const strays = strays_on(entry);
     if (entry.state != "up" || !entry.report.keeps_files || strays == nullptr) continue;
     for (const Stray& stray : *strays) {
+      if (stray.is_damaged) continue;
       if (stray.is_result && stray.life == life && (hash.empty() || stray.blob.hash == hash))
         found.emplace_back(name, stray);
       if (stray.is_annex && stray.life == life) sighting.annexes[stray.blob.hash].push_back(name);
@@ -277,11 +293,12 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   const Roster::Entries& entries = leadership_.roster.entries();
   std::vector<Release> releases;
   auto next = entries.upper_bound(last_told_);
-  for (std::size_t left = entries.size(); left > 0 && releases.size() < Tree::fan_out; --left, ++next) {
+  for (std::size_t left = entries.size(); left > 0 && asked_.size() + releases.size() < Tree::fan_out;
+       --left, ++next) {
     if (next == entries.end()) next = entries.begin();
     const auto& [name, entry] = *next;
     const Member& member = entry.report.member;
-    if (entry.state != "up") continue;
+    if (entry.state != "up" || asked_.contains(name)) continue;
     Told& told = told_[name];
     Json request{{"boot", member.boot}};
     if (told.boot != member.boot) {
@@ -337,7 +354,7 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
   for (const Stray& stray : *told.strays) {
     if (stray.is_result && stray.life.empty() && has_successor(stray))
       superseded_results_.insert(stray.blob.hash);
-    if (!stray.is_result || stray.life.empty()) continue;
+    if (!stray.is_result || stray.life.empty() || !stray.is_sound) continue;
     // Terms go back with the catalog, so the order of lives alone proves nothing.
     const std::string other = latest_deleted(stray.job);
     const bool came_first =
@@ -347,24 +364,22 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
   if (!answer.at("complete") || !spent_among(told).empty()) told.version = 0;
 }
 
-void Repairer::send(const std::vector<Release>& releases) {
-  const auto conclude = lifetime_.bind([this](const std::map<std::string, Json>& answers) {
-    for (const auto& [machine, answer] : answers) note_answer(machine, answer);
-    releasing_ = false;
+// Each machine is asked apart, so that a slow one hides nothing of the others.
+void Repairer::send(const Release& release) {
+  const auto conclude = lifetime_.bind([this, machine = release.machine](const Json& answer) {
+    note_answer(machine, answer);
+    asked_.erase(machine);
     if (!awaits_any()) canvass_ends_.reset();
     leadership_.wake();
   });
-  in_background([caller = leadership_.machine.caller, releases, conclude] {
-    std::map<std::string, Json> answers;
-    for (const Release& release : releases) {
-      Json& answer = answers[release.machine];
-      try {
-        answer = caller.call(release.address, "release", release.request);
-      } catch (const std::exception& error) {
-        log_line(std::string("cannot release old files: ") + error.what());
-      }
+  in_background([caller = leadership_.machine.caller, release, conclude] {
+    Json answer;
+    try {
+      answer = caller.call(release.address, "release", release.request);
+    } catch (const std::exception& error) {
+      log_line(std::string("cannot release old files: ") + error.what());
     }
-    conclude(answers);
+    conclude(answer);
   });
 }
 

@@ -45,6 +45,10 @@ class Repairer {
   [[nodiscard]] bool has_heard_all() const;
   // Asks those that have not, and returns whether their answers are still worth waiting for.
   [[nodiscard]] bool is_canvassing();
+  // Whether all have answered at some time in this reign, however long that took.
+  [[nodiscard]] bool has_canvassed() { return has_canvassed_ = has_canvassed_ || !awaits_any(); }
+  // Enters what is set aside, and what machines may have that have not answered.
+  void list_needs(Account& account);
 
  private:
   // What a machine was last told.
@@ -71,7 +75,7 @@ class Repairer {
   [[nodiscard]] std::vector<Release> due_releases();
   [[nodiscard]] Names standing_results() const;
   [[nodiscard]] Lives done_lives() const;
-  [[nodiscard]] const Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
+  [[nodiscard]] Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
   [[nodiscard]] bool is_spent(const Stray& stray) const;
   [[nodiscard]] bool is_set_aside(const Stray& stray) const;
   [[nodiscard]] const std::vector<Stray>* strays_on(
@@ -84,7 +88,7 @@ class Repairer {
   void guard_set_aside();
   [[nodiscard]] bool awaits_any() const;
   void note_answer(const std::string& machine, const Json& answer);
-  void send(const std::vector<Release>& releases);
+  void send(const Release& release);
 
   Leadership& leadership_;
   const Jobs& jobs_;
@@ -102,8 +106,9 @@ class Repairer {
   std::uint64_t guarded_version_ = 0;  // of the roster
   std::optional<Instant> canvass_ends_;
   std::string last_told_;
-  std::uint64_t version_ = 1;  // grows when some kept files are no longer wanted
-  bool releasing_ = false;
+  std::uint64_t version_ = 1;    // grows when some kept files are no longer wanted
+  std::set<std::string> asked_;  // the machines whose answers are awaited
+  bool has_canvassed_ = false;
   std::size_t ticks_since_release_ = 0;
 };
 

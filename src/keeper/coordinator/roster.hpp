@@ -91,6 +91,10 @@ class Roster {
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
   [[nodiscard]] bool has_lingering() const;
+  // So does one that is yet to be retired.
+  [[nodiscard]] bool lingers(const std::string& name) const {
+    return !retiring_.contains(name) || retiring_.at(name).lingers;
+  }
   // The machine that may stop at any moment, or "".
   [[nodiscard]] const std::string& departing() const { return departure_.name; }
   // How many machines there are, up or not, that are not retiring.

@@ -16,21 +16,45 @@ bool SetAsideCopier::lacks_a_copy(const KeptFile& file) const {
   for (const Copy& copy : file.copies) {
     if (roster.is_up(copy.machine) && !roster.is_leaving(copy.machine)) holders.insert(copy.machine);
   }
-  return holders.size() < 2 && roster.count_up() > 1;
+  return !file.lacking.empty() || (holders.size() < 2 && roster.count_up() > 1);
+}
+
+SetAsideCopier::Repair& SetAsideCopier::repair_of(const SetAside& entry, const KeptFile& file) {
+  Repair& repair = repairs_[kept_name(entry.id, file.blobs.front())];
+  if (!repair.replicator) {
+    repair.replicator = std::make_unique<BlobReplicator>(
+        leadership_, BlobReplicator::Charge{entry.id, entry.life, file.blobs, true, file.copies});
+  }
+  for (const Copy& copy : file.copies) repair.replicator->hint(copy.machine);
+  return repair;
 }
 
 void SetAsideCopier::take(const std::vector<SetAside>& entries) {
-  std::map<std::string, Repair> repairs;
+  std::set<std::string> wanted;
   for (const SetAside& entry : entries) {
     for (const KeptFile& file : entry.kept_files()) {
-      if (!lacks_a_copy(file)) continue;
       const std::string name = kept_name(entry.id, file.blobs.front());
-      if (repairs.insert(repairs_.extract(name)).inserted || repairs.contains(name)) continue;
-      repairs[name].replicator = std::make_unique<BlobReplicator>(
-          leadership_, BlobReplicator::Charge{entry.id, entry.life, file.blobs, true, file.copies});
+      const auto known = repairs_.find(name);
+      if (!lacks_a_copy(file) && (known == repairs_.end() || !known->second.is_in_account)) continue;
+      repair_of(entry, file);
+      wanted.insert(name);
     }
   }
-  repairs_ = std::move(repairs);
+  std::erase_if(repairs_, [&](const auto& each) { return !wanted.contains(each.first); });
+}
+
+void SetAsideCopier::list_needs(const std::vector<SetAside>& entries, Account& account) {
+  for (const SetAside& entry : entries) {
+    for (const KeptFile& file : entry.kept_files()) {
+      Need need{entry.state == "unlisted" ? Need::Kind::letters : Need::Kind::set_aside, entry.name,
+                machines_of(file.copies)};
+      if (!account.concerns(need.holders)) continue;
+      Repair& repair = repair_of(entry, file);
+      repair.is_in_account = true;
+      need.is_settled = true;
+      repair.replicator->list_need(account, std::move(need));
+    }
+  }
 }
 
 bool SetAsideCopier::advance() {

@@ -1,0 +1,13 @@
+foreach(program IN ITEMS licensed young_trunk)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE troth::troth)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+
+troth_cluster_test(account_starters -m unittest -v test_evidence.StarterTest)
+troth_cluster_test(account_evidence -m unittest -v test_evidence.EvidenceTest)
+troth_cluster_test(account_set_aside -m unittest -v test_strays.StrayTest)
+troth_cluster_test(account_letters -m unittest -v test_letters.LetterTest)
+troth_cluster_test(account_room test_room.py)
+troth_cluster_test(account_young_trunk -m unittest -v test_young_trunk)
+troth_run_alone(account_young_trunk)
