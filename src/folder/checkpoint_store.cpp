@@ -220,7 +220,9 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
 
 void CheckpointStore::note_committed(const std::string& job, const Resumption& resumption) {
   const std::lock_guard lock(mutex_);
-  if (fs::exists(root_ / job)) replace_file(root_ / job / "committed", to_text(resumption));
+  const fs::path file = root_ / job / "committed";
+  if (const std::string text = to_text(resumption); fs::exists(root_ / job) && read_if_present(file) != text)
+    replace_whole_file(file, text);
 }
 
 std::optional<Resumption> CheckpointStore::committed(const std::string& job) const {

@@ -99,7 +99,7 @@ Json summarize(const SetAside& entry) {
                {"error", ""},
                {"result", nullptr},
                {"result_blob", entry.result_blob},
-               {"result_copies", entry.copies},
+               {"result_copies", list_result_copies(entry.copies, !entry.token.empty())},
                {"note", "it is set aside, so its figures are not known"}};
   for (const char* key : {"seconds", "tasks", "cores", "attempts"}) summary[key] = 0;
   if (!entry.token.empty()) summary["result_segments"] = list_segments(entry.annexes);

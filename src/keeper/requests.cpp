@@ -17,6 +17,7 @@
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/node/attempt_audit.hpp"
 #include "keeper/node/input_origins.hpp"
 #include "keeper/node/trial_start.hpp"
 #include "keeper/out_folder.hpp"
@@ -235,6 +236,7 @@ Json Requests::compute(const Json& request) {
   if (type == "seek_proof") return {{"found", is_on_disk_of(machine_.dir(), request.at("file"))}};
   if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
+  if (type == "audit") return AttemptAudit::serve(machine_, request);
   if (type == "keep") return keep(request);
   if (type == "try_start") {
     const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };

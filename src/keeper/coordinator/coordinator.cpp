@@ -259,6 +259,7 @@ void Coordinator::advance() {
 void Coordinator::handle(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
   if (awaits_canvass(request)) return (void)put_off_.emplace_back(request, reply);
+  if (const Json permit = permits_.check(request, leadership_); !permit.is_null()) return reply(permit);
   if (type == "status" && request.value("census", false))
     return reply({{"up", roster_.count_settled()}, {"problem", catalog_problem()}});
   if (type == "status" && request.value("records", false)) {

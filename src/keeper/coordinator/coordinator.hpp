@@ -4,6 +4,7 @@
 #include "keeper/coordinator/departures.hpp"
 #include "keeper/coordinator/holder_spreader.hpp"
 #include "keeper/coordinator/mail_desk.hpp"
+#include "keeper/coordinator/permits.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -120,6 +121,7 @@ class Coordinator {
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted
   MailDesk mail_desk_{leadership_, jobs_};
+  Permits permits_;
   std::vector<Waiter> waiters_;
   std::vector<std::pair<Json, Reply>> put_off_;  // until the machines have said what they keep
 };

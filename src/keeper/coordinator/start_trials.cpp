@@ -74,21 +74,21 @@ void StartTrials::try_on(const std::string& machine, const Job& job, Findings& f
                        std::bind_front(&Roster::is_up, &roster));
   ++trials_;
   findings.is_trying = true;
-  const auto conclude =
-      lifetime_.bind([this, &findings, machine, identity = job.record().identity, has_run = job.record().start_seconds >= 0](const Share& share) {
-        --trials_;
-        findings.is_trying = false;
-        const Trouble trouble = share.verdict.trouble;
-        if (share.started && suits(share.identity, identity)) return (void)findings.able.insert(machine);
-        // One that has run may have run there, and its licence server be away for a moment.
-if (share.started || (!has_run && (trouble == Trouble::no_start || trouble == Trouble::failed)))
-findings.unable.insert(machine);
-        if (!share.started && trouble == Trouble::none) findings.patience *= 2;
-        findings.problem = fmt::format("on {}, {}", machine,
-                                       share.started              ? "its nodes differ in build or arithmetic"
-                                       : trouble == Trouble::none ? "it has not yet called troth::run"
-                                                                  : share.verdict.text);
-      });
+  const auto conclude = lifetime_.bind([this, &findings, machine, identity = job.record().identity,
+                                        has_run = job.record().start_seconds >= 0](const Share& share) {
+    --trials_;
+    findings.is_trying = false;
+    const Trouble trouble = share.verdict.trouble;
+    if (share.started && suits(share.identity, identity)) return (void)findings.able.insert(machine);
+    // One that has run may have run there, and its licence server be away for a moment.
+    if (share.started || (!has_run && (trouble == Trouble::no_start || trouble == Trouble::failed)))
+      findings.unable.insert(machine);
+    if (!share.started && trouble == Trouble::none) findings.patience *= 2;
+    findings.problem = fmt::format("on {}, {}", machine,
+                                   share.started              ? "its nodes differ in build or arithmetic"
+                                   : trouble == Trouble::none ? "it has not yet called troth::run"
+                                                              : share.verdict.text);
+  });
   in_background([caller = leadership_.machine.caller, address = roster.find(machine)->report.member.address,
                  request = Json{{"order", order}, {"seconds", findings.patience / 1s}}, conclude] {
     Share share;

@@ -204,6 +204,8 @@ void Hand::begin(const Names& bundles) {
               .bytes_taken = around_.trunk_bytes(),
               .relay = uplink_.foreman()};
   order.submission.id = store_of(group.id);
+  for (const Bundle& bundle : group.bundles)
+    std::ranges::copy(bundle.libraries, std::back_inserter(order.trunk_libraries));
   const Action report = [this] { reporter_.request(); };
   const Action on_share = [this] {
     reporter_.request();

@@ -46,7 +46,8 @@ Share try_start(Machine& machine, Order job, const Attempt::Addresses& address_o
     if (!attempt)
       attempt.emplace(machine, order, 1, address_of,
                       Attempt::Events{.on_share = [] {}, .on_checkpoint = [] {}});
-    if (attempt->share().prepared) attempt->follow_layout(trial_layout({machine.advertised_host, deaf.port}, attempt->share()));
+    if (attempt->share().prepared)
+      attempt->follow_layout(trial_layout({machine.advertised_host, deaf.port}, attempt->share()));
     return attempt->share();
   };
   for (const Instant deadline = now() + patience;;
