@@ -27,8 +27,7 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
   for (runtime::Agent::Options& each : options) {
     each = {.restores = !committed_.empty(),
             .checkpoint_interval = settings_.checkpoint_interval,
-            .surveys = settings_.surveys,
-            .patience_with_tasks = settings_.patience_with_tasks};
+            .surveys = settings_.surveys};
   }
   if (committed_.empty()) return options;
   ++probes_[Probe::restores];
@@ -91,9 +90,9 @@ void Keeper::ended(Ending ending) {
   if (!ending_ && !stopped_) ending_ = std::move(ending);
 }
 
-void Keeper::stuck(bool rightly) {
+void Keeper::stuck() {
   if (stopped_) return;
-  if (rightly) ++probes_[Probe::stuck_machines];
+  ++probes_[Probe::stuck_machines];
   wants_new_attempt_ = true;
 }
 

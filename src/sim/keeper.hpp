@@ -39,7 +39,7 @@ class Keeper {
   }
   void groups_failed();
   void unreachable() { wants_new_attempt_ = wants_new_attempt_ || dice_.one_in(2); }
-  void stuck(bool rightly);
+  void stuck();
   void diverged(std::string_view evidence);
   void copy(runtime::DomainIndex domain, runtime::Epoch epoch, const std::string& file);
   void saved(runtime::DomainIndex domain, runtime::Epoch epoch, const std::vector<std::string>& files);

@@ -82,7 +82,6 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
     for (const launch::MailRequest& request : requests) around_.post_office.post(domain_, request);
   }
   void unreachable(runtime::DomainIndex /*peer*/) override { around_.keeper.unreachable(); }
-  void stuck(std::string_view /*evidence*/) override { around_.keeper.stuck(process_.has_hung_mount); }
   void diverged(std::string_view evidence) override { around_.keeper.diverged(evidence); }
   void saved_file(runtime::Epoch epoch, const std::string& name, std::uint64_t /*bytes*/) override {
     around_.keeper.copy(domain_.index, epoch, name);

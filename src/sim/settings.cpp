@@ -46,7 +46,6 @@ Settings hostile_settings(std::uint64_t seed, bool with_faults) {
   if (with_faults) settings.faults = draw_faults(dice);
   if (!cramped) settings.faults.squeezes = squeezes;
   settings.patience_with_tasks = dice.among<Duration>({2ms, 20ms});
-  // A rehearsal needs room.
   if (with_faults && !cramped) settings.faults.hung_mounts = dice.among({0U, 0U, 0U, 1U, 2U});
   settings.faults.fickle_task = "fulfil";
   settings.groups = dice.one_in(3);

@@ -93,9 +93,9 @@ struct Settings {
   Duration wake_time = 5us;  // of a thread that sleeps
   Duration jitter{};         // the most that any thread is late by
   Preemption preemption;
-  bool crowded = false;  // idle workers sleep at once
-  bool surveys = true;   // see Agent::Options
-  Duration patience_with_tasks = 10s;
+  bool crowded = false;                // idle workers sleep at once
+  bool surveys = true;                 // see Agent::Options
+  Duration patience_with_tasks = 10s;  // the attempt ends this long after one gets stuck
 
   bool monitored = true;  // the guarantees are checked after each step
   launch::TraceSink write_trace;

@@ -257,6 +257,8 @@ class AttemptRun {
   void step() {
     const Process* const process = timeline_.step();
     if (process != nullptr) machines_[process->index]->rouse_spinners();
+    if (process != nullptr && process->has_stuck_thread && !std::exchange(has_stuck_task_, true))
+      timeline_.at(timeline_.now() + settings_.patience_with_tasks, [this] { job_.keeper.stuck(); });
     // Faults are timed in steps, and spinning should not use those up.
     if (timeline_.was_idle_step()) return;
     if (process != nullptr && settings_.monitored) monitor_.check(*machines_[process->index]);
@@ -324,6 +326,7 @@ class AttemptRun {
   std::uint64_t last_step_ = UINT64_MAX;
   std::int64_t commits_left_ = 0;
   bool restoring_ = false;
+  bool has_stuck_task_ = false;
   Instant last_answer_;  // of a group
   Progress progress_{.time = timeline_.now()};
 };

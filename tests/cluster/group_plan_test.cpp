@@ -28,6 +28,7 @@ struct Machine {
   int steps = 0;
   int paused_steps = 0;
   double cpu_share = 1;  // which `speed` leaves out
+  Duration hears_every = step_time;
 };
 
 class Cluster {
@@ -77,6 +78,7 @@ class Cluster {
   std::map<std::string, Machine> machines;
   std::optional<GroupPlan> plan;
   int interrupted = 0;  // attempts that a live machine was told to drop
+  int doubled = 0;      // steps of a system that also ran elsewhere
   int results_to_lose = 0;
   int steps_between_cuts = 30;
   std::uint64_t system_bytes = 30 << 20;
@@ -100,9 +102,14 @@ class Cluster {
       }
       plan->hear(name, report, now);
     }
+    count_doubled();
     plan->advance(now);
     for (const auto& [name, orders] : plan->take_orders()) {
       if (now < machines[name].dead_until) continue;
+      if (now.time_since_epoch() % machines[name].hears_every != 0s) {
+        plan->repeat_orders(name);
+        continue;
+      }
       machines[name].orders.clear();
       for (const GroupOrder& order : orders) machines[name].orders[order.id] = order;
     }
@@ -120,6 +127,18 @@ class Cluster {
     if (!one_in(10)) return;
     saved_ = answered_;
     plan->note_trunk_commit();
+  }
+
+  void count_doubled() {
+    std::map<std::string, std::string> tokens;  // by bundle
+    for (const auto& [name, machine] : machines) {
+      const Share& share = machine.report.share;
+      for (const auto& [id, order] : machine.orders) {
+        if (order.token != share.token || !share.started || !share.result.hash.empty()) continue;
+        for (const Bundle& bundle : order.bundles)
+          doubled += tokens.try_emplace(bundle.key(), share.token).first->second != share.token ? 1 : 0;
+      }
+    }
   }
 
   void work(const std::string& name, Machine& machine) {
@@ -254,6 +273,17 @@ TEST(GroupPlan, AGroupThatCrawlsOrIsStuckEndsOnAnotherMachine) {
     EXPECT_LT(cluster.run(), 63);
     EXPECT_EQ(cluster.plan->tally().groups.moved, 1U);
     EXPECT_EQ(cluster.interrupted, 1);
+  }
+}
+
+TEST(GroupPlan, NoGroupRunsTwiceAtOnceBesideASlowMachine) {
+  for (const auto slowness : {&Machine::speed, &Machine::cpu_share}) {
+    Cluster cluster(1, 6, 6, 30s);
+    cluster.machines["m3"].*slowness = 0.05;
+    cluster.machines["m3"].hears_every = 3s;
+    cluster.run();
+    EXPECT_GT(cluster.plan->tally().groups.moved, 0U);
+    EXPECT_EQ(cluster.doubled, 0);
   }
 }
 

@@ -23,7 +23,7 @@ constexpr std::size_t block_bytes = 8192;
 
 Before done_before;
 bool hangs = false;
-int long_whiles = 0;  // in all attempts and rehearsals
+int long_whiles = 0;  // in all attempts
 
 void take_long() {
   ++long_whiles;
@@ -136,7 +136,7 @@ TEST_P(LongTask, HasEachEffectOnceThoughItIsRestoredAgainAndAgain) {
   EXPECT_EQ(run_seeds(4, settings, program(false))[Probe::restores], 4 * 3);
 }
 
-TEST_P(LongTask, IsNotTakenForStuckAndItsRehearsalIsNotWaitedFor) {
+TEST_P(LongTask, CostsNoAttemptAndNoTime) {
   const Probes probes = run_seeds(4, cut_often(long_while / 2), program(false));
   EXPECT_EQ(probes[Probe::attempts_ended], 0);
   EXPECT_LT(probes[Probe::simulated_us] / 4 * 1us, long_while * 5 / 4);
@@ -169,11 +169,8 @@ future<Word> five_long_tasks(const Arguments& /*arguments*/) {
   return spawn<count_long_whiles>(last);
 }
 
-TEST(Rehearsal, IsOnlyOfTheFirstOfASeriesOfLongTasks) {
-  run_seeds(4, cut_often(long_while / 4), program_of<five_long_tasks<false>>(6, 7));
-}
-
-TEST(Rehearsal, IsNeverOfAPinnedTask) {
+TEST(LongTasks, EachRunOnce) {
+  run_seeds(4, cut_often(long_while / 4), program_of<five_long_tasks<false>>(5, 7));
   run_seeds(4, cut_often(long_while / 4), program_of<five_long_tasks<true>>(5, 7));
 }
 
@@ -191,7 +188,7 @@ future<Word> brief_tasks_everywhere(const Arguments& /*arguments*/) {
   return spawn<add_up>(parts);
 }
 
-TEST(Rehearsal, FindsATaskOfABriefKindThatIsStuckAfterASpawn) {
+TEST(StuckTask, ThatNoCutCanPassEndsElsewhere) {
   Settings settings = cut_often(20ms);
   settings.faults.hung_mounts = 1;
   EXPECT_EQ(run_seeds(6, settings, program_of<brief_tasks_everywhere>(21, 65))[Probe::stuck_machines], 6);
@@ -203,18 +200,16 @@ Word wait_and_read() {
   return 7;
 }
 
-future<Word> long_task_and_then_the_other_machine(const Arguments& /*arguments*/) {
-  return spawn<plus>(pinned_to(0), spawn<wait_and_read>({.place = on_machine(1)}), Word{0});
+future<Word> pinned_task_on_each_machine(const Arguments& /*arguments*/) {
+  return spawn<plus>(spawn<wait_and_read>(pinned_to(0)), spawn<wait_and_read>(pinned_to(1)));
 }
 
-TEST(Rehearsal, ThatIsStuckDoesNotKeepItsWorkerFromTheJob) {
+TEST(StuckTask, DoesNotKeepItsOnlyWorkerFromTheJob) {
   Settings settings = cut_often(long_while / 4);
   settings.domains = 2;
   settings.shape = {1, 1};
   settings.faults.hung_mounts = 1;
-  EXPECT_EQ(
-      run_seeds(6, settings, program_of<long_task_and_then_the_other_machine>(7, 3))[Probe::stuck_machines],
-      6);
+  EXPECT_EQ(run_seeds(6, settings, program_of<pinned_task_on_each_machine>(14, 4))[Probe::stuck_machines], 6);
 }
 
 Word set_the_time_twice(promise<Word> early) {

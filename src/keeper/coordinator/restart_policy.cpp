@@ -36,7 +36,9 @@ void RestartPolicy::note_checkpoint() {
 }
 
 std::string RestartPolicy::judge_stillness(const launch::Stillness& seen, Instant now) {
-  return stuck_.judge(seen, now);
+  std::string reason = stuck_.judge(seen, stirred_at_, now);
+  placement_.shun(stuck_.shunned(now));
+  return reason;
 }
 
 RestartPolicy::Decision RestartPolicy::decide(const Facts& facts) {

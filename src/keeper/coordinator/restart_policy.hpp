@@ -82,6 +82,7 @@ class RestartPolicy {
   JobRecord& record_;
   Placement& placement_;
   StuckWatch stuck_;
+  Instant stirred_at_;
   std::optional<Instant> complained_at_;  // in this attempt
   std::vector<Complaint> complaints_;     // the latest few, of earlier ones
   unsigned false_starts_ = 0;             // attempts in a row that a machine was unfit for

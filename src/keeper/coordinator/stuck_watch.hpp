@@ -17,11 +17,12 @@ namespace troth::keeper {
 
 class StuckWatch {
  public:
-  // Call it all through an attempt. Returns why that must stop, or "".
-  [[nodiscard]] std::string judge(const launch::Stillness& seen, Instant now) {
-    if (seen.any_stirs || seen.seconds == 0) stirred_at_ = now;
+  // Call it all through an attempt, with a `stirred_at` that is kept for it. Returns why that must stop, or
+  // "".
+  [[nodiscard]] std::string judge(const launch::Stillness& seen, Instant& stirred_at, Instant now) {
+    if (seen.any_stirs || seen.seconds == 0) stirred_at = now;
     const Duration waited = to_duration(seen.seconds);
-    const bool holds_all_up = std::min(waited, now - stirred_at_) >= patience_;
+    const bool holds_all_up = std::min(waited, now - stirred_at) >= patience_;
     if (!holds_all_up && (waited < patience_ * ratio_while_any_stirs || seen.any_long_at_work)) return "";
     patience_ *= growth;
     shunned_until_[seen.machine] = now + ratio_of_absence * waited;
@@ -44,7 +45,6 @@ class StuckWatch {
   static constexpr int ratio_of_absence = 30;
 
   Duration patience_ = std::chrono::seconds(10);
-  Instant stirred_at_;
   std::map<std::string, Instant> shunned_until_;
 };
 

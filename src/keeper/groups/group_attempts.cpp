@@ -17,6 +17,7 @@ constexpr unsigned most_group_failures = 2;
 constexpr std::uint32_t most_group_attempts = 65000;
 // On a machine of few cores, taking a copy starves a group for a while. A change would break that copy off.
 constexpr Duration patience_with_starved_partner = 5s;
+constexpr Duration patience_with_late_start = 3s;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ void GroupPlan::publish(Group& group) {
   const GroupOrder& order = group.order;
   Names told = order.machines;
   told.insert(told.end(), order.partners.begin(), order.partners.end());
-  if (order.held_as == order.id) told.insert(told.end(), order.holders.begin(), order.holders.end());
+  told.insert(told.end(), order.holders.begin(), order.holders.end());
   for (const std::string& name : group.told) {
     if (const auto hand = hands_.find(name); hand != hands_.end()) hand->second.orders.erase(order.id);
     untold_.insert(name);
@@ -157,7 +158,15 @@ void GroupPlan::drive(Group& group, Instant now) {
     if (all_have(group, &Share::prepared)) lay_out(group);
     return;
   }
-  if (!all_have(group, &Share::started)) return;
+  if (!all_have(group, &Share::started)) {
+    // Those that are late then give up in the end.
+    const auto has_started = [&](const std::string& name) { return hands_.at(name).report.share.started; };
+    if (now > group.attempt_began + patience_with_late_start &&
+        std::ranges::any_of(order.machines, has_started) &&
+        !std::exchange(order.signal.started_somewhere, true))
+      publish(group);
+    return;
+  }
   // Only the others need to know.
   if (!std::exchange(order.signal.started, true) && order.machines.size() > 1) publish(group);
   group.tally = {};
@@ -166,6 +175,10 @@ void GroupPlan::drive(Group& group, Instant now) {
   group.restored_tasks = static_cast<std::uint64_t>(std::max<std::int64_t>(root.restored_tasks, 0));
   if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hand_of(group).heard_at);
   if (root.result.hash.empty()) {
+    if (!stuck_.judge(group.tally.stillness, group.stirred_at, now).empty()) {
+      ++past_.groups.moved;
+      return stop(group);
+    }
     if (order.machines.size() == 1) note_cpu(group);
     return settle_checkpoint(group);
   }
@@ -195,7 +208,10 @@ void GroupPlan::settle_checkpoint(Group& group) {
                         return hands_.at(name).leaving;
                       });
   // It cannot be paused while it is being restored, and has nothing to save by then.
-  if (leaves && tally.tasks == 0 && !order.signal.paused) return stop(group);
+  if (leaves && tally.tasks == 0 && !order.signal.paused) {
+    past_.groups.moved += group.moves_by ? 1 : 0;
+    return stop(group);
+  }
   if (std::exchange(order.signal.paused, leaves) != leaves) publish(group);
   if (tally.failed_epoch > group.settled_epoch) {
     order.signal.abandoned_epoch = group.settled_epoch = tally.failed_epoch;
@@ -207,16 +223,11 @@ void GroupPlan::settle_checkpoint(Group& group) {
     publish(group);
   }
   if (tally.epoch <= group.settled_epoch || !all_safe(tally, order.machines.size())) return;
-  // A commit would delete the files that its challenger is fetching.
-  if (const auto rival = groups_.find(group.rival);
-      rival != groups_.end() && rival->second.is_challenger && rival->second.order.layout.is_null())
-    return;
   group.settled_epoch = tally.epoch;
   const auto parts = static_cast<std::uint32_t>(order.layout.at("addresses").size());
   order.signal.committed = {order.signal.attempt, tally.epoch, parts, order.token};
   order.holders = order.machines;
   order.holders.insert(order.holders.end(), order.partners.begin(), order.partners.end());
-  order.held_as = order.id;
   group.committed_tasks = tally.tasks;
   group.committed_cpu_seconds = tally.cpu_seconds;
   group.mishaps = 0;

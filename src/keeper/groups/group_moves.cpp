@@ -1,8 +1,8 @@
 // Keeps a job's last groups off its slow machines.
 //
 // A machine is known to be slow from the groups that it has finished, or because its group has tasks ready
-// and gets little CPU. Its group then *moves*, by a final cut. Where neither says so, only a *race* can tell
-// a slow machine from a slow kind of group.
+// and gets little CPU. Its group then *moves*, by a final cut. Where neither says so, a group that lags moves
+// all the same, since only another machine can tell a slow machine from a slow kind of group.
 #include <algorithm>
 
 #include "base/seconds.hpp"
@@ -28,11 +28,9 @@ constexpr double worth_moving = 0.8;
 constexpr double least_speed = 0.1;
 // The kind of group may be to blame after all.
 constexpr unsigned most_moves = 3;
-// A group lags at this share of the usual pace, and its challenger must be this many times as quick.
+// A group lags at this share of the usual pace.
 constexpr double lagging_pace = 0.6;
-constexpr double winning_pace = 1.25;
 constexpr Duration patience_without_example = 30s;
-constexpr Duration longest_challengers_start = 2min;
 
 }  // namespace
 
@@ -113,7 +111,7 @@ Names GroupPlan::pass_over_slow(Names& idle, Instant now) const {
 // A long task would start again.
 bool GroupPlan::Group::may_move() const {
   return stage == Stage::running && order.machines.size() == 1 && !order.signal.finishing && !moves_by &&
-         moves < most_moves && rival.empty() && tally.longest_task_seconds < 2;
+         moves < most_moves && tally.longest_task_seconds < 2;
 }
 
 double GroupPlan::Group::seconds_to_move() const {
@@ -140,7 +138,7 @@ void GroupPlan::complete_moves(Names& idle, Instant now) {
     const auto hand = hands_.find(group.bound_for);
     const auto other = groups_.find(hand == hands_.end() ? "" : hand->second.runs);
     if (std::erase(idle, group.bound_for) != 0) {
-      if (group.stage != Stage::waiting) continue;
+      if (!may_start(group)) continue;
       Names own{std::exchange(group.bound_for, {})};
       start(group, own, 1, now);
     } else if (other == groups_.end() || !(other->second.may_move() || other->second.moves_by)) {
@@ -192,70 +190,35 @@ void GroupPlan::relieve_starved(Instant now) {
   }
 }
 
-void GroupPlan::race_laggards(Names& idle, Instant now) {
+void GroupPlan::move_laggards(Names& idle, Instant now) {
   std::multimap<double, Group*> by_pace;
   for (auto& [id, group] : groups_) {
     if (!idle.empty() && lags(group, now)) by_pace.emplace(group.pace.rate.value_or(0), &group);
   }
   for (const auto& [rate, group] : by_pace) {
-    if (idle.size() >= group->order.machines.size()) challenge(*group, idle, now);
+    if (idle.empty()) return;
+    if (usual_.seconds != 0 && rate >= lagging_pace * usual_.pace() * hands_.at(idle.front()).speed) return;
+    // What its machine did before no longer counts.
+    const double seconds = group->seconds_until(now);
+    hand_of(*group).done = {seconds, 0, 1 + rate * seconds};
+    group->may_lag_from = now + (now - group->began);
+    move(*group, idle.front(), now);
+    idle.erase(idle.begin());
   }
 }
 
 bool GroupPlan::lags(const Group& group, Instant now) const {
-  if (group.stage != Stage::running || !group.rival.empty() || group.moves_by || now < group.next_race ||
-      now < group.attempt_began + 2 * Pace::window)
+  if (!group.may_move() || now < std::max(group.may_lag_from, group.attempt_began + 2 * Pace::window))
     return false;
   const double rate = group.pace.rate.value_or(0);
+  const bool awaits_message = group.order.signal.started && rate == 0 && group.tally.ready == 0;
+  if (awaits_message) return false;
   if (usual_.seconds == 0) return rate == 0 && now > group.began + patience_without_example;
   const double due = usual_.seconds / usual_.bundles * static_cast<double>(group.order.bundles.size());
   const double expected = usual_.pace() * std::min(hands_.at(group.order.machines.front()).speed, 1.0);
-  return now - group.began > due / 2 * 1s && rate < lagging_pace * expected;
-}
-
-// The group may be of a slower kind, or its machine may be slow. Only a second run can tell.
-void GroupPlan::challenge(Group& group, Names& idle, Instant now) {
-  Group& challenger = add_group(group.order.bundles, group.began);
-  challenger.order.signal = group.order.signal;
-  challenger.order.holders = group.order.holders;
-  challenger.order.held_as = group.order.held_as;
-  challenger.is_challenger = true;
-  challenger.rival = group.order.id;
-  group.rival = challenger.order.id;
-  challenger.next_race = group.next_race = now + (now - group.began);
-  start(challenger, idle, group.order.machines.size(), now);
-}
-
-void GroupPlan::end_races(Instant now) {
-  std::set<std::string> losers;
-  for (const auto& [id, group] : groups_) {
-    if (group.is_challenger) losers.insert(judge_race(group, now));
-  }
-  losers.erase("");
-  for (const std::string& id : losers) {
-    if (const Group& group = groups_.at(id); !group.is_challenger) {
-      ++past_.groups.moved;
-      const double seconds = group.seconds_until(now);
-      // What its machine did before no longer counts.
-      if (group.stage == Stage::running && group.order.machines.size() == 1)
-        hand_of(group).done = {seconds, 0, 1 + group.pace.rate.value_or(0) * seconds};
-    }
-    drop(id);
-  }
-}
-
-std::string GroupPlan::judge_race(const Group& challenger, Instant now) const {
-  const Group& first = groups_.at(challenger.rival);
-  if (first.stage >= Stage::fetching || challenger.stage == Stage::waiting) return challenger.order.id;
-  if (challenger.stage >= Stage::fetching) return first.order.id;
-  if (!challenger.pace.rate)
-    return now > challenger.attempt_began + longest_challengers_start ? challenger.order.id : "";
-  // Both may be in a long task.
-  if (*challenger.pace.rate < winning_pace * first.pace.rate.value_or(0) &&
-      challenger.tasks() < first.tasks())
-    return challenger.order.id;
-  const bool has_checkpoint = challenger.order.held_as == challenger.order.id;
-  return has_checkpoint && challenger.tasks() > first.tasks() ? first.order.id : "";
+  const double left = seconds_left(group, now);
+  return now - group.began > due / 2 * 1s &&
+         rate * (left + group.seconds_to_move()) < lagging_pace * expected * left;
 }
 
 }  // namespace troth::keeper

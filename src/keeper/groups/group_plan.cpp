@@ -122,22 +122,19 @@ void GroupPlan::adopt(const std::string& machine, const GroupOrder& order, Insta
 void GroupPlan::sort_out() {
   is_sorted_out_ = true;
   Names useless;
-  std::map<std::string, const Group*> taken;
+  std::set<std::string> taken;
   for (const Stage stage : {Stage::done, Stage::fetching, Stage::running, Stage::waiting}) {
     for (const auto& [id, group] : groups_) {
       if (group.stage != stage) continue;
       const std::vector<Bundle>& bundles = group.order.bundles;
       const std::size_t wanted = count_wanted(bundles);
-      const auto is_taken = [&, &id = id](const Bundle& bundle) {
-        const auto other = taken.find(bundle.key());
-        return other != taken.end() && other->second->rival != id;
-      };
+      const auto is_taken = [&](const Bundle& bundle) { return taken.contains(bundle.key()); };
       // The trunk may yet go back to before it had a result.
       if (wanted == 0 && stage >= Stage::fetching) continue;
       if (wanted < bundles.size() || std::ranges::any_of(bundles, is_taken)) {
         useless.push_back(id);
       } else {
-        for (const Bundle& bundle : bundles) taken[bundle.key()] = &group;
+        for (const Bundle& bundle : bundles) taken.insert(bundle.key());
       }
     }
   }
@@ -152,9 +149,11 @@ void GroupPlan::sort_out() {
 
 void GroupPlan::advance(Instant now) {
   staying_.clear();
+  reported_tokens_.clear();
   bool all_heard = true;
   for (const auto& [name, hand] : hands_) {
     if (hand.heard && !hand.leaving) staying_.push_back(name);
+    if (hand.heard && !hand.report.share.token.empty()) reported_tokens_.insert(hand.report.share.token);
     all_heard = all_heard && hand.heard;
   }
   if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
@@ -163,7 +162,6 @@ void GroupPlan::advance(Instant now) {
   for (auto& [id, group] : groups_) {
     if (group.stage == Stage::running) drive(group, now);
   }
-  end_races(now);
   if (!is_sorted_out_) sort_out();
   assign(now);
 }
@@ -188,7 +186,7 @@ GroupPlan::Group& GroupPlan::add_group(std::vector<Bundle> bundles, Instant now)
              .began = now};
 }
 
-void GroupPlan::assign(Instant now) {
+Names GroupPlan::find_idle(Instant now) {
   Names idle;
   for (auto& [name, hand] : hands_) {
     const auto group = groups_.find(hand.runs);
@@ -199,12 +197,32 @@ void GroupPlan::assign(Instant now) {
     if (hand.runs.empty() && hand.heard && !hand.leaving && !hand.refused && !hand.bench.holds(now))
       idle.push_back(name);
   }
+  const std::set<std::string> shunned = stuck_.shunned(now);
+  const auto is_better = [&](const std::string& name) {
+    return !shunned.contains(name) && !hands_.at(name).refused;
+  };
+  if (std::ranges::any_of(staying_, is_better))
+    std::erase_if(idle, [&](const std::string& name) { return shunned.contains(name); });
+  return idle;
+}
+
+bool GroupPlan::may_start(const Group& group) const {
+  return group.stage == Stage::waiting && !reported_tokens_.contains(group.order.token);
+}
+
+void GroupPlan::assign(Instant now) {
+  Names idle = find_idle(now);
   judge_speeds(now);
   std::ranges::stable_sort(idle, std::greater(), [this](const auto& name) { return hands_.at(name).speed; });
   complete_moves(idle, now);
+  // One that is still being stopped may want its machines again.
+  for (const auto& [id, group] : groups_) {
+    if (group.stage != Stage::waiting || may_start(group)) continue;
+    for (const std::string& name : group.last_machines) std::erase(idle, name);
+  }
   const Names passed_over = pass_over_slow(idle, now);
   for (auto& [id, group] : groups_) {
-    if (!idle.empty() && group.stage == Stage::waiting && group.bound_for.empty())
+    if (!idle.empty() && may_start(group) && group.bound_for.empty())
       start(group, idle, width_of(group.order.bundles.front()), now);
   }
   while (!queue_.empty() && !idle.empty()) {
@@ -221,18 +239,13 @@ void GroupPlan::assign(Instant now) {
   idle.insert(idle.end(), passed_over.begin(), passed_over.end());
   move_to_quicker(idle, now);
   if (queue_.empty()) relieve_starved(now);
-  race_laggards(idle, now);
+  move_laggards(idle, now);
 }
 
 void GroupPlan::drop(const std::string& id) {
   Group& group = groups_.at(id);
   if (group.stage == Stage::running) stop(group);
-  if (const auto rival = groups_.find(group.rival); rival != groups_.end()) {
-    rival->second.rival.clear();
-    rival->second.is_challenger = false;
-  } else if (count_wanted(group.order.bundles) != 0) {
-    is_sorted_out_ = false;
-  }
+  if (count_wanted(group.order.bundles) != 0) is_sorted_out_ = false;
   group.order.machines = group.order.partners = group.order.holders = {};
   publish(group);
   groups_.erase(id);
@@ -297,10 +310,8 @@ Tally GroupPlan::tally() const {
                   .fraction = own.fraction,
                   .parts = own.parts,
                   .note = own.note});
-    total.groups += {.running = 1,
-                     .tasks = group.is_challenger ? 0 : group.tasks(),
-                     .ready = own.ready,
-                     .memory_bytes = own.memory_bytes};
+    total.groups +=
+        {.running = 1, .tasks = group.tasks(), .ready = own.ready, .memory_bytes = own.memory_bytes};
   }
   for (const auto& [name, hand] : hands_) total.peak_bytes += hand.peak_bytes;
   total.groups.out = wanted_.size();

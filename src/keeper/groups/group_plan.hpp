@@ -6,9 +6,11 @@
 //    once every machine that made it has checked its copy of the program.
 // 2. A fault stops only the group that runs on that machine.
 // 3. It never judges the job. If a group keeps failing, the job goes on without groups.
+// 4. A group starts again only once each machine that ran it has stopped it, or is no longer heard.
 #pragma once
 
 #include "control/policy.hpp"
+#include "keeper/coordinator/stuck_watch.hpp"
 #include "keeper/groups/group_records.hpp"
 
 namespace troth::keeper {
@@ -111,8 +113,9 @@ class GroupPlan {
     Names last_machines;
     Instant began;
     Instant attempt_began;
-    Instant next_race;
-    Tally tally;  // of the attempt
+    Instant may_lag_from;
+    Instant stirred_at;  // for the StuckWatch
+    Tally tally;         // of the attempt
     std::uint64_t restored_tasks = 0;
     std::uint64_t committed_tasks = 0;  // these two are of the attempt's
     double committed_cpu_seconds = 0;
@@ -121,10 +124,8 @@ class GroupPlan {
     std::int64_t settled_epoch = -1;
     bool is_adopted = false;
     std::size_t partner_shift = 0;
-    unsigned failures = 0;  // that the job may be to blame for
-    unsigned mishaps = 0;   // others, since its last checkpoint
-    std::string rival;      // a group with the same bundles
-    bool is_challenger = false;
+    unsigned failures = 0;            // that the job may be to blame for
+    unsigned mishaps = 0;             // others, since its last checkpoint
     std::optional<Instant> moves_by;  // with or without a final cut
     std::string bound_for;            // a machine, or "" for any
     unsigned moves = 0;
@@ -145,6 +146,8 @@ class GroupPlan {
   // group_plan.cpp: what is wanted, and who is given it.
   void adopt(const std::string& machine, const GroupOrder& order, Instant now);
   void sort_out();
+  [[nodiscard]] Names find_idle(Instant now);
+  [[nodiscard]] bool may_start(const Group& group) const;
   void assign(Instant now);
   [[nodiscard]] std::size_t width_of(const Bundle& bundle) const;
   [[nodiscard]] std::size_t batch_size(const Hand& hand, std::size_t width) const;
@@ -179,12 +182,8 @@ class GroupPlan {
   void complete_moves(Names& idle, Instant now);
   void move_to_quicker(Names& idle, Instant now);
   void relieve_starved(Instant now);
-  void race_laggards(Names& idle, Instant now);
+  void move_laggards(Names& idle, Instant now);
   [[nodiscard]] bool lags(const Group& group, Instant now) const;
-  void challenge(Group& group, Names& idle, Instant now);
-  void end_races(Instant now);
-  // Returns the loser's id, or "".
-  [[nodiscard]] std::string judge_race(const Group& challenger, Instant now) const;
 
   const std::string identity_;
   const std::function<std::string()> draw_;
@@ -203,9 +202,11 @@ class GroupPlan {
   std::vector<Finished> finished_;
   std::size_t unfetched_in_a_row_ = 0;
   std::string failure_;
-  Tally past_;                 // of attempts that are over
-  Work usual_;                 // of the groups that have finished
-  bool cores_are_own_ = true;  // most machines give their groups most of the CPU
+  StuckWatch stuck_;
+  std::set<std::string> reported_tokens_;  // of the attempts that machines say they have
+  Tally past_;                             // of attempts that are over
+  Work usual_;                             // of the groups that have finished
+  bool cores_are_own_ = true;              // most machines give their groups most of the CPU
 };
 
 }  // namespace troth::keeper

@@ -12,11 +12,11 @@
 #include <map>
 #include <mutex>
 
+#include "base/linux.hpp"
+#include "runtime/domain/thread_sight.hpp"
+
 namespace troth::runtime {
 namespace {
-
-// glibc 2.28 has no gettid.
-pid_t thread_id() { return static_cast<pid_t>(syscall(SYS_gettid)); }
 
 // Null stands for one of the runtime's that is no worker.
 using Roles = std::map<pid_t, WorkerState*>;
@@ -52,13 +52,9 @@ struct Wait {
 using Waits = std::map<pid_t, Wait>;
 
 Wait wait_of(const std::filesystem::path& thread) {
-  long call = 0;
-  std::uintptr_t address = 0;
-  std::uintptr_t operation = 0;
-  std::uintptr_t value = 0;
-  std::uintptr_t time_limit = 0;
-  std::ifstream(thread / "syscall") >> call >> std::hex >> address >> operation >> value >> time_limit;
-  if (call != SYS_futex) return {};
+  const SystemCall call = system_call_of(thread);
+  if (call.number != SYS_futex) return {};
+  const auto [address, operation, value, time_limit, unused] = call.arguments;
   // The kernel copies it, since the word may be no mutex, and may have been unmapped since.
   pthread_mutex_t mutex{};
   const iovec to{&mutex, sizeof mutex};
@@ -79,14 +75,11 @@ Wait wait_of(const std::filesystem::path& thread) {
 // Of the other threads that are in the program's code. The main thread never is.
 Waits program_waits(const Roles& roles) {
   Waits waits;
-  std::error_code failed;
-  for (std::filesystem::directory_iterator thread("/proc/self/task", failed), end; thread != end;
-       thread.increment(failed)) {
-    const pid_t id = std::stoi(thread->path().filename());
+  for (const pid_t id : threads_beside(folder_of_thread(getpid()))) {
     const auto role = roles.find(id);
     const bool is_in_program = role == roles.end() || (role->second != nullptr &&
                                                        role->second->state.load() == WorkerState::running);
-    if (is_in_program && id != getpid()) waits.emplace(id, wait_of(*thread));
+    if (is_in_program && id != getpid()) waits.emplace(id, wait_of(folder_of_thread(id)));
   }
   return waits;
 }
@@ -103,8 +96,15 @@ std::vector<pid_t> waiters_for_own_mutexes(const Waits& waits) {
 
 }  // namespace
 
-void note_worker_thread(WorkerState& worker) { note_role(&worker); }
-void note_runtime_thread() { note_role(nullptr); }
+void note_worker_thread(WorkerState& worker) {
+  worker.thread_id.store(thread_id());
+  note_role(&worker);
+}
+
+void note_runtime_thread() {
+  name_runtime_thread();
+  note_role(nullptr);
+}
 
 std::vector<WorkerState*> find_lock_waiters() {
   const Roles roles = roles_now();

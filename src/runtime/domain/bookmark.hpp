@@ -1,5 +1,5 @@
 // How a worker's running segment began, and what it has done since. From that the housekeeper can save the
-// segment, so that a cut need not wait for it, or have it rehearsed on another machine.
+// segment, so that a cut need not wait for it.
 //
 // A segment that was saved after some of its effects *repeats* them after a restore: it is given the same
 // promises, and the effects are only compared. So nothing happens twice, and two runs are never mixed.
@@ -37,12 +37,12 @@ struct Bookmark {
   std::atomic<std::uint32_t> steps{0};  // segments and effects
   std::atomic<bool> was_missed{false};  // a cut has had to wait
 
-  // It guards the rest, and the worker's epoch. The worker lets go of it only to run the program's code.
+  // It guards the rest, and the worker's epoch. The worker lets go of it only to run the program's code, and
+  // only while the segment can be saved.
   BiasedLock lock;
-  bool is_savable = false;  // or else it is only fit to rehearse
   bool is_resumed = false;  // or else it is the first of its task
-  Task* task = nullptr;     // null in a rehearsal
-  Deeds done;               // up to its last effect
+  Task* task = nullptr;
+  Deeds done;  // up to its last effect
   SharedVector<Given> handles;
   SharedVector<Slice> buffers;  // of the arguments, each with a reference
   SharedVector<Address> made;

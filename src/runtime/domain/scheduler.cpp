@@ -40,8 +40,7 @@ bool Scheduler::is_at_rest(std::uint32_t blocked) const {
     std::array<std::uint32_t, WorkerState::blocked + 1> threads_in{};
     for (const WorkerState& thread : worker_threads()) ++threads_in.at(thread.state.load());
     return threads_in[WorkerState::blocked] == blocked &&
-           threads_in[WorkerState::asleep] + threads_in[WorkerState::rehearsing] ==
-               workers_ - blocked - waiters;
+           threads_in[WorkerState::asleep] == workers_ - blocked - waiters;
   };
   const auto none_can_run = [&] {
     if (blocked == 0) return ready_tasks() == 0;
@@ -53,8 +52,7 @@ bool Scheduler::is_at_rest(std::uint32_t blocked) const {
     }
     return true;
   };
-  // One more may be rehearsing.
-  if (asleep_.load() + blocked + waiters + 1 < workers_) return false;
+  if (asleep_.load() + blocked + waiters < workers_) return false;
   const std::uint32_t rests = rests_.load();
   return all_rest() && none_can_run() && all_rest() && rests_.load() == rests;
 }
@@ -259,9 +257,9 @@ bool Scheduler::fall_asleep(std::uint32_t thread) {
   return false;
 }
 
-void Scheduler::block(std::uint32_t thread, WorkerState::State state) {
+void Scheduler::block(std::uint32_t thread) {
   rests_.fetch_add(1);
-  threads_[thread].state.store(state);
+  threads_[thread].state.store(WorkerState::blocked);
   // The agent stops ticking if it sees everyone asleep, which a worker can seem to be just before it finds
   // work.
   signals_.wake_agent();

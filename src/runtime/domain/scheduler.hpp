@@ -35,8 +35,8 @@ class Tally {
 
 // The part of a worker that the rest of its domain sees.
 struct WorkerState {
-  // One that is blocked has a task that waits for memory. Nothing waits for one that is rehearsing.
-  enum State : std::uint32_t { running, searching, asleep, rehearsing, blocked };
+  // One that is blocked has a task that waits for memory.
+  enum State : std::uint32_t { running, searching, asleep, blocked };
 
   RunQueue queue;
   RunQueue tied;  // for tasks that may not leave the node
@@ -48,6 +48,8 @@ struct WorkerState {
   std::atomic<bool> awaits_credit{false};  // if it is blocked: only another domain can let it go on
   std::atomic<bool> locked_out{false};     // if it is running: it waits for a lock of a blocked task's
   std::atomic<Instant> locks_out_since{Instant::max()};  // if it is blocked, and others wait for it so
+  std::atomic<bool> awaits_keeper{false};                // if it is running: so it is not stuck
+  std::atomic<int> thread_id{0};
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
   std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
@@ -137,8 +139,8 @@ class Scheduler {
   void end_search(std::uint32_t thread);
   // Returns false, and goes on searching, if there is work.
   bool fall_asleep(std::uint32_t thread);
-  // A running worker waits inside its task, or begins to rehearse.
-  void block(std::uint32_t thread, WorkerState::State state = WorkerState::blocked);
+  // A running worker waits inside its task.
+  void block(std::uint32_t thread);
   void wake_all() { wake_among(0, workers_, workers_); }
   void wake_one() { wake_among(0, workers_, 1); }
   // While it is paused, a worker that has ended its task sleeps, whatever is ready.

@@ -52,7 +52,6 @@ enum class Topic : std::uint8_t {
   question,
   answer,
   catches,  // a domain has many of other domains' errors
-  rehearsal,
   clock,
   probe,
   echo,

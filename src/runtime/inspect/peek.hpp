@@ -3,7 +3,7 @@
 // It takes no lock and no reference, so whatever it reads may be changing or already freed. That is harmless:
 // 1. It follows only pointers that lie in the domain's mapping, all of which is always readable.
 // 2. It believes a task only if the task and its result point at each other, before and after the reading.
-// 3. It writes nothing, and nothing that the job does depends on what it saw.
+// 3. It writes nothing, and no result depends on what it saw.
 #pragma once
 
 #include <optional>

@@ -135,8 +135,7 @@ class Host {
   virtual void finished(const report& result, const Totals& totals) = 0;
   virtual void failed(std::string_view error) = 0;
   virtual void unreachable(DomainIndex peer) = 0;
-  // These two end the attempt. The next should leave this machine out, or start from the job's root.
-  virtual void stuck(std::string_view evidence) = 0;
+  // It ends the attempt. The next should start from the job's root.
   virtual void diverged(std::string_view evidence) = 0;
 
   // In domain 0 of a trunk. Each request is answered by Agent::group_returned(). After the second, the job

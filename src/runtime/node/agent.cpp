@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "runtime/domain/names.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -40,7 +42,6 @@ Agent::Agent(Domain& domain, Host& host, const MakeTransport& make_transport, co
           options.restores),
       network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),
-      stuck_tasks_(context_, host_, messenger_, options.patience_with_tasks),
       last_spawns_(domain.scheduler.workers()) {
   if (!options.surveys) survey_.stop();
   advance_coarse_clock(domain, domain.clock.now());  // workers may queue tasks before the first step
@@ -103,7 +104,9 @@ void Agent::step(bool by_worker) {
   if (supervisor_.finishing()) survey_.stop();
   survey_.tend(now);
   clocks_.tend(now);
-  if (restorer_.done()) stuck_tasks_.tend(now);
+  if (const Task* const task = domain.cut.diverged.load();
+      task != nullptr && !std::exchange(reported_divergence_, true))
+    host_.diverged(describe(task->spec) + " did not repeat what it had done before the checkpoint");
   messenger_.flush();
 }
 
@@ -186,8 +189,6 @@ void Agent::on_message(Message& message) {
       return survey_.on_message(message);
     case Topic::catches:
       return supervisor_.error_rounds().start_round();
-    case Topic::rehearsal:
-      return stuck_tasks_.on_message(message);
     case Topic::clock:
       return clocks_.on_message(message);
     default:

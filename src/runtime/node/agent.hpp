@@ -9,7 +9,6 @@
 #include "runtime/checkpoint/checkpointer.hpp"
 #include "runtime/checkpoint/restorer.hpp"
 #include "runtime/job/machine_survey.hpp"
-#include "runtime/job/stuck_tasks.hpp"
 #include "runtime/job/supervisor.hpp"
 #include "runtime/node/poller.hpp"
 #include "runtime/node/rounds.hpp"
@@ -27,7 +26,6 @@ class Agent {
     std::optional<Duration> checkpoint_interval;  // by default it follows the cost
     bool compares_clocks = false;                 // for the trace
     bool surveys = true;  // a survey wakes every agent, which would hide a lost wakeup from a test
-    Duration patience_with_tasks = std::chrono::seconds(10);  // see StuckTasks
 
     void load(const PartToLoad& part, bool own) { parts.insert(own ? parts.begin() : parts.end(), part); }
   };
@@ -83,12 +81,12 @@ class Agent {
   NetworkWait network_wait_;
   ClockComparison clocks_;
   RoundChooser rounds_;
-  StuckTasks stuck_tasks_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   Instant next_tick_;
   Instant next_scan_;  // of the workers' queues
   bool reported_failure_ = false;
   bool reported_damage_ = false;
+  bool reported_divergence_ = false;
 };
 
 }  // namespace troth::runtime

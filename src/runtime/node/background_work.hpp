@@ -6,6 +6,8 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/domain/thread_sight.hpp"
+
 namespace troth::runtime {
 
 class BackgroundWork {
@@ -20,6 +22,7 @@ class BackgroundWork {
     std::promise<void> ends;
     std::future<void> before = std::exchange(ended_, ends.get_future());
     std::thread([work = std::move(work), before = std::move(before), ends = std::move(ends)]() mutable {
+      name_runtime_thread();
       if (before.valid()) before.wait();
       std::exchange(work, {})();
       ends.set_value();

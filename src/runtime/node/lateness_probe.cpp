@@ -8,6 +8,8 @@
 #include <charconv>
 #include <utility>
 
+#include "runtime/domain/thread_sight.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -56,6 +58,7 @@ Lateness LatenessProbe::take(Duration time) {
 }
 
 void LatenessProbe::run(const std::stop_token& stop) {
+  name_runtime_thread();
   const QueueTime queue_time;
   std::unique_lock hold(lock_);
   while (wanted_.wait(hold, stop, [this] { return ProbeClock::now() < until_; }) && !stop.stop_requested()) {

@@ -229,6 +229,7 @@ void ProcessHost::tell_progress() {
         {"histories_would_not_fit", lacks_histories && !would_fit},
         {"nodes", inspector_.observe_nodes()},
         {"longest_task_seconds", inspector_.longest_task_seconds()},
+        {"stillness", task_watch_.look()},
         {"hot", inspector_.hot_promises()}});
 }
 

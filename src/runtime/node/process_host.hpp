@@ -8,6 +8,7 @@
 #include "runtime/guest/changed_libraries.hpp"
 #include "runtime/guest/library_census.hpp"
 #include "runtime/inspect/inspector.hpp"
+#include "runtime/inspect/task_watch.hpp"
 #include "runtime/node/background_work.hpp"
 #include "runtime/node/direct_mail.hpp"
 #include "runtime/node/helper_threads.hpp"
@@ -39,7 +40,6 @@ class ProcessHost final : public Host {
   void finished(const report& result, const Totals& totals) override;
   void failed(std::string_view cause) override;
   void unreachable(DomainIndex peer) override { tell({{"type", "unreachable"}, {"domain", peer}}); }
-  void stuck(std::string_view evidence) override { tell({{"type", "stuck"}, {"error", evidence}}); }
   void diverged(std::string_view evidence) override { tell({{"type", "diverged"}, {"error", evidence}}); }
   void offer_groups(const std::vector<GroupRequest>& requests) override {
     tell({{"type", "groups"}, {"requests", requests}});
@@ -88,9 +88,10 @@ class ProcessHost final : public Host {
   Domain& domain_;
   LibraryCensus* libraries_;
   Threads* threads_ = nullptr;
-  Inspector inspector_;           // the listener's
-  ResultFiles files_;             // the background's
-  SegmentFile segment_{launch_};  // likewise
+  Inspector inspector_;                                                        // the listener's
+  TaskWatch task_watch_{domain_, launch_.domains.at(launch_.domain).machine};  // likewise
+  ResultFiles files_;                                                          // the background's
+  SegmentFile segment_{launch_};                                               // likewise
   DirectMail direct_mail_;
   std::mutex telling_;
   HelperThreads helpers_;  // the background's

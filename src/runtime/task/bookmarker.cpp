@@ -123,9 +123,8 @@ void Bookmarker::resume(Task& task, Parcel& value) {
 }
 
 void Bookmarker::open(Task& task, bool is_resumed) {
-  stage_ = Stage::savable;
+  is_savable_ = true;
   mark_.task = &task;
-  mark_.is_savable = true;
   mark_.is_resumed = is_resumed;
   step();
   mark_.lock.unlock();
@@ -154,9 +153,7 @@ void Bookmarker::release_all() {
 }
 
 void Bookmarker::spoil() {
-  const bool is_whole = spare_inputs_.empty() && mark_.buffers.empty() && mark_.task->coroutine == nullptr;
-  stage_ = is_whole ? Stage::rehearsable : Stage::closed;
-  mark_.is_savable = false;
+  is_savable_ = false;
   release_all();
   if (!has_log_) return;
   stop_logging();
@@ -283,12 +280,6 @@ void Bookmarker::diverge() const {
   domain.cut.diverged.store(mark_.task);
   domain.signals.wake_agent();
   for (;;) domain.clock.sleep(std::chrono::hours(1));
-}
-
-void Bookmarker::begin_absence() {
-  mark_.task = nullptr;
-  mark_.is_savable = true;
-  mark_.lock.unlock();
 }
 
 }  // namespace troth::runtime

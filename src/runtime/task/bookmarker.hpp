@@ -23,27 +23,23 @@ class Bookmarker {
   void resume(Task& task, Parcel& value);
   // The program's code has returned.
   void end(std::uint32_t kind) {
-    withdraw();
+    if (std::exchange(is_savable_, false)) take_back();
     if (!is_simple_ || mark_.was_missed.load(relaxed)) tidy_up(kind);
   }
 
   // While it is held, no cut passes. Returns false, and does nothing, if it is not savable.
   bool hold() {
-    if (stage_ == Stage::savable) take_back();
-    return stage_ == Stage::savable;
+    if (is_savable_) take_back();
+    return is_savable_;
   }
   void let_go() {
-    if (stage_ != Stage::closed) mark_.lock.unlock();
+    if (is_savable_) mark_.lock.unlock();
   }
   // For an effect. Returns true, having spoiled the bookmark, if there is nothing else to do for it.
   bool is_simply_spoiled() {
     if (!is_simple_) return false;
     step();
-    if (stage_ != Stage::savable) return true;
-    take_back();
-    stage_ = Stage::rehearsable;
-    mark_.is_savable = false;
-    mark_.lock.unlock();
+    if (std::exchange(is_savable_, false)) take_back();
     return true;
   }
   // These two require that it is held. The first says whether to log an effect that passes on so much.
@@ -60,11 +56,7 @@ class Bookmarker {
     spare_inputs_.push_back(index);
   }
   [[nodiscard]] std::span<const std::size_t> spare_inputs() const { return spare_inputs_; }
-  // For one that is not savable: it cannot be rehearsed either.
-  void withdraw() {
-    if (std::exchange(stage_, Stage::closed) != Stage::closed) take_back();
-  }
-  [[nodiscard]] bool is_savable() const { return stage_ == Stage::savable; }
+  [[nodiscard]] bool is_savable() const { return is_savable_; }
   // A coroutine's history cannot spill until its bookmark has been spoiled.
   [[nodiscard]] bool is_overdue() const { return !logs_ && mark_.is_resumed; }
 
@@ -83,13 +75,7 @@ class Bookmarker {
   bool hashes(std::size_t bytes);
   bool clears(std::size_t bytes);
 
-  // In between, cuts pass the worker as if it were idle.
-  void begin_absence();
-  void end_absence() { take_back(); }
-
  private:
-  enum class Stage : std::uint8_t { closed, rehearsable, savable };
-
   void take_back() {
     mark_.lock.lock();
     epoch_ = flow_.thread().epoch.load(relaxed);
@@ -116,7 +102,7 @@ class Bookmarker {
   Bookmark& mark_;
   const bool runs_tasks_;
   bool is_simple_ = true;  // it has no log, and holds nothing
-  Stage stage_ = Stage::closed;
+  bool is_savable_ = false;
   bool has_log_ = false;
   bool logs_ = false;
   bool repeats_ = false;

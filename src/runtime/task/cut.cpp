@@ -45,7 +45,7 @@ void pass(Dataflow& flow, WorkerState& thread, Epoch epoch) {
   KeptSpawns::Room room;
   for (Task* const kept : thread.kept.take(thread.kept.added(), room)) flow.submit(*kept, kept->spawned_in);
   if (const Task* const task = thread.bookmark.task) {
-    list_overtaken(flow, SavedSegment(flow, thread.bookmark, true).task(), epoch);
+    list_overtaken(flow, SavedSegment(flow, thread.bookmark).task(), epoch);
     if (task->coroutine != nullptr) task->result->task_epoch.store(epoch + 1, std::memory_order_release);
   }
   thread.finished_before_cut.set(thread.finished.get());
@@ -118,7 +118,7 @@ bool pass_running_task(Dataflow& flow, WorkerState& thread, Epoch epoch, bool ev
   const auto has_left = [&] { return thread.epoch.load(std::memory_order_acquire) > epoch; };
   mark.lock.try_visit([&] { flow.domain().signals.fence_all_threads(); },
                       [&] {
-                        if (mark.is_savable && (even_after_effects || mark.done.effects == 0) && !has_left())
+                        if ((even_after_effects || mark.done.effects == 0) && !has_left())
                           pass(flow, thread, epoch);
                       });
   if (has_left()) return true;

@@ -99,7 +99,6 @@ void Worker::make_way(std::size_t bytes) {
 void Worker::spare_input(std::size_t index) {
   if (task_->coroutine != nullptr || !may_move_from(*task_->waiters()[index].cell)) return;
   if (bookmarker_.is_savable()) return bookmarker_.add_spare_input(index);
-  bookmarker_.withdraw();
   empty_input(index);
 }
 
@@ -149,8 +148,7 @@ void Worker::derive(TaskSpec& spec, std::uint32_t kind, const hints* wishes, det
 // A muted task asks for one reference, and gets the promise that its first run made.
 Cell& Worker::make_recorded_cell(DomainIndex home, std::uint32_t references) {
   if (bookmarker_.repeats()) return recorder_.made(bookmarker_.next_made());
-  if (is_rehearsing()) retain(*recorder_.prop());
-  Cell& cell = recorder_.made(is_rehearsing() ? *recorder_.prop() : new_cell(home, references));
+  Cell& cell = recorder_.made(new_cell(home, references));
   bookmarker_.note_made(cell);
   return cell;
 }
@@ -392,7 +390,7 @@ void Worker::return_exception(const std::exception_ptr& thrown, const TaskSpec& 
   if (const char* const misuse = domain().attempt.misuse_of_input()) message = misuse;
   returned_value_ = new_failure(message);
   meter_.stamp(*returned_value_);
-  if (!is_rehearsing()) domain().errors.note_thrown(*this, *returned_value_);
+  domain().errors.note_thrown(*this, *returned_value_);
 }
 
 }  // namespace troth::runtime

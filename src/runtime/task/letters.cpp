@@ -55,7 +55,6 @@ void read_or_leave(const std::string& name, const std::function<void()>& read) {
 
 void end_receive(detail::Invocation call) {
   Worker& worker = *Worker::current();
-  if (worker.is_rehearsing()) throw error("the message is on another machine");
   const auto [element_bytes, name] = letter_arguments(*call.arguments);
   const Envelope envelope(worker.domain(), worker.running()->letter);
   std::uint64_t size = 0;

@@ -34,9 +34,8 @@ void rethrow_for(const LoopPlan& loop) {
 
 LoopClock::LoopClock() : began_(loop_time()) {}
 
-// A rehearsal that left work to others could end although the task is rightly still at it.
 bool LoopClock::is_late() const {
-  const bool is_late = loop_time() - began_ > late_nanoseconds && !loop_worker().is_rehearsing();
+  const bool is_late = loop_time() - began_ > late_nanoseconds;
   // Not 0, which a repeated task that asks for one more fact could take for its count of machines.
   return loop_worker().observe(is_late ? 2 : 1) == 2;
 }

@@ -207,7 +207,6 @@ void Recorder::note_padded(Parcel& parcel, Bytes part, std::uint64_t digest) {
 }
 
 void Recorder::effect(std::uint32_t kind, Parcel& parcel) {
-  if (prop_ != nullptr) return forget_padded(parcel);
   if (replaying()) SharedBuffers(context_).list_made(parcel);
   history_->effects = child_name(history_->effects + (std::uint64_t{parcel.total_bytes} << 32), kind);
   // Each of these hashes what lies before a place, and has not been hashed or passed over.
@@ -287,9 +286,8 @@ std::uint32_t Recorder::number(std::uint32_t fact) {
   return saved ? ByteReader(*saved).get<std::uint32_t>() : fact;
 }
 
-Parcel& Recorder::begin_replay(History& history, Resolver& resolver, Cell* prop) {
+Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
   history_ = &history;
-  prop_ = prop;
   resolver_ = &resolver;
   unplayed_ = ByteReader({});
   next_chunk_ = 0;
@@ -317,7 +315,7 @@ Parcel* Recorder::next_value(const Cell* promise) {
   const std::optional<Bytes> saved = next_event(Event::value);
   if (!saved) return nullptr;
   ByteReader image(*saved);
-  if (promise == nullptr || prop_ != nullptr) return &read_saved(context_, image, *resolver_);
+  if (promise == nullptr) return &read_saved(context_, image, *resolver_);
   Parcel& value = read_saved_head(context_, image, *resolver_);
   SharedBuffers(context_).bind_aliases(promise->address, value);
   read_saved_bulk(context_, image, *resolver_, value);
@@ -333,7 +331,6 @@ Replayed Recorder::end_replay() {
   const bool same_buffers = history_->buffers == saved_buffers_;
   history_ = nullptr;
   resolver_ = nullptr;
-  prop_ = nullptr;
   return !same ? Replayed::different : same_buffers ? Replayed::same : Replayed::other_buffers;
 }
 

@@ -17,8 +17,6 @@ class Recorder {
 
   [[nodiscard]] bool active() const { return history_ != nullptr; }
   [[nodiscard]] bool replaying() const { return resolver_ != nullptr; }
-  // Null, except in a rehearsal, where it stands for every new promise.
-  [[nodiscard]] Cell* prop() const { return prop_; }
 
   // Starts a history with the task's arguments and inputs.
   void begin(Task& task);
@@ -51,7 +49,7 @@ class Recorder {
   std::uint32_t number(std::uint32_t fact);
 
   // Starts to play a restored history, and returns the task's arguments. Its inputs are the first values.
-  Parcel& begin_replay(History& history, Resolver& resolver, Cell* prop = nullptr);
+  Parcel& begin_replay(History& history, Resolver& resolver);
   // The next value, with a reference; or null where the history ends. `promise` is null for the arguments.
   Parcel* next_value(const Cell* promise);
   void make_room_to_replay(std::size_t bytes) { resolver_->make_room(bytes); }
@@ -84,7 +82,6 @@ class Recorder {
   std::vector<std::pair<const Parcel*, Bytes>> padded_;
 
   Resolver* resolver_ = nullptr;
-  Cell* prop_ = nullptr;
   ByteReader unplayed_{{}};
   std::size_t next_chunk_ = 0;  // the events in memory count as the last
   Block* chunk_ = nullptr;      // that is being played

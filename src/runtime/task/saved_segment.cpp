@@ -1,6 +1,7 @@
 #include "runtime/task/saved_segment.hpp"
 
 namespace troth::runtime {
+namespace {
 
 void write_event(ThreadContext& context, ByteWriter& events, History::Event event, Parcel& parcel) {
   ByteWriter image;
@@ -9,14 +10,15 @@ void write_event(ThreadContext& context, ByteWriter& events, History::Event even
   events.append(image.bytes());
 }
 
-SavedSegment::SavedSegment(ThreadContext& context, const Bookmark& mark, bool with_deeds)
-    : context_(context), mark_(mark) {
+}  // namespace
+
+SavedSegment::SavedSegment(ThreadContext& context, const Bookmark& mark) : context_(context), mark_(mark) {
   const Task& running = *mark.task;
   task_.spec = running.spec;
   task_.result = running.result;
   task_.node = running.node;
   unknown_origin_ = {.name = running.spec.name, .maker = running.spec.kind, .site = running.spec.site};
-  const bool is_begun = with_deeds && mark.done.effects != 0;
+  const bool is_begun = mark.done.effects != 0;
   if (!mark.is_resumed) list_arguments();
   if (is_begun) list_deeds();
   if (mark.is_resumed) {
@@ -53,8 +55,7 @@ void SavedSegment::list_arguments() {
       handles_.push_back(handle_for(handle.cell->address, Role::input));
       continue;
     }
-    const Origin* const origin = mark_.is_savable ? given->origin : nullptr;
-    handles_.push_back(given->is_empty ? Handle{} : handle_for(given->address, handle.role, origin));
+    handles_.push_back(given->is_empty ? Handle{} : handle_for(given->address, handle.role, given->origin));
     ++given;
   }
   for (const Slice& slice : mark_.buffers.items()) {

@@ -16,7 +16,7 @@ namespace troth::runtime {
 class SavedSegment {
  public:
   // Requires: the caller holds the bookmark's lock for as long as this lasts.
-  SavedSegment(ThreadContext& context, const Bookmark& mark, bool with_deeds);
+  SavedSegment(ThreadContext& context, const Bookmark& mark);
   ~SavedSegment();
   SavedSegment(const SavedSegment&) = delete;
   SavedSegment& operator=(const SavedSegment&) = delete;
@@ -42,8 +42,5 @@ class SavedSegment {
   std::vector<Slice> buffers_;  // each with a reference, which the parcel takes
   Parcel* parcel_ = nullptr;
 };
-
-// Appends a parcel's saved image to a history's events.
-void write_event(ThreadContext& context, ByteWriter& events, History::Event event, Parcel& parcel);
 
 }  // namespace troth::runtime

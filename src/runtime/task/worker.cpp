@@ -522,7 +522,6 @@ void Worker::empty_input(std::size_t index) {
 }
 
 const void* Worker::share_input(std::size_t index, std::size_t bytes, detail::Decoder decoder) {
-  if (is_rehearsing()) return nullptr;
   const DecodedCache::Copy* const copy =
       recent_copies_.find(task_->waiters()[index].cell->address, *task_->inputs()[index], bytes, decoder);
   return copy != nullptr ? (*copy)->value.get() : nullptr;
@@ -530,7 +529,6 @@ const void* Worker::share_input(std::size_t index, std::size_t bytes, detail::De
 
 std::shared_ptr<const void> Worker::keep_input(std::size_t index, Parcel& value, std::size_t bytes,
                                                detail::Decoder decoder) {
-  if (is_rehearsing()) return nullptr;
   const Waiter& waiter = index == detail::awaited_input ? task_->coroutine->waiter : task_->waiters()[index];
   const DecodedCache::Copy* const copy = recent_copies_.find(waiter.cell->address, value, bytes, decoder);
   return copy != nullptr ? std::shared_ptr<const void>(*copy, (*copy)->value.get()) : nullptr;

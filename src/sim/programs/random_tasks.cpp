@@ -67,12 +67,9 @@ hints hints_of(StepId id, std::uint64_t turn) {
   return drawn;
 }
 
-// A task gets stuck only where the runtime promises to find it: it is not pinned, and has its bookmark.
 void take_time(StepId id, std::size_t parts = 1) {
   spend(plan.steps[id].takes / parts);
-  const runtime::Worker& worker = *runtime::Worker::current();
-  const bool is_pinned = (worker.running()->spec.flags & runtime::TaskSpec::pinned) != 0;
-  if (plan.steps[id].reads_mount && !is_pinned && worker.thread().bookmark.lock.is_free()) read_mount();
+  if (plan.steps[id].reads_mount) read_mount();
 }
 
 // Gathers what a step reads.

@@ -1,0 +1,114 @@
+#include "runtime/domain/thread_sight.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <sstream>
+
+namespace troth::runtime {
+namespace {
+
+constexpr const char* runtime_thread_name = "troth-runtime";
+
+ThreadSight::Wait kind_of_wait(const SystemCall& call) {
+  using enum ThreadSight::Wait;
+  switch (call.number) {
+    case -1:
+    case SYS_nanosleep:
+    case SYS_clock_nanosleep:
+    case SYS_restart_syscall:
+    case SYS_flock:
+    case SYS_fcntl:
+    case SYS_semop:
+    case SYS_semtimedop:
+      return limited;
+    case SYS_futex:
+      return call.arguments[3] != 0 ? limited : futex;
+    case SYS_poll:
+      return static_cast<int>(call.arguments[2]) >= 0 ? limited : other;
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+      return static_cast<int>(call.arguments[3]) >= 0 ? limited : other;
+    case SYS_ppoll:
+    case SYS_rt_sigtimedwait:
+      return call.arguments[2] != 0 ? limited : other;
+    case SYS_select:
+    case SYS_pselect6:
+      return call.arguments[4] != 0 ? limited : other;
+    case SYS_open:
+    case SYS_openat:
+    case SYS_stat:
+    case SYS_newfstatat:
+    case SYS_pread64:
+      return file;
+    default:
+      return other;
+  }
+}
+
+// Of the numbers that follow these words in the file.
+std::uint64_t sum_after(const std::filesystem::path& path, std::initializer_list<std::string_view> labels) {
+  std::ifstream in(path);
+  std::uint64_t sum = 0;
+  for (std::string word; in >> word;) {
+    if (std::uint64_t number = 0; std::ranges::count(labels, word) != 0 && in >> number) sum += number;
+  }
+  return sum;
+}
+
+}  // namespace
+
+void name_runtime_thread() { prctl(PR_SET_NAME, runtime_thread_name); }
+
+std::filesystem::path folder_of_thread(int id) { return fmt::format("/proc/{0}/task/{0}", id); }
+
+SystemCall system_call_of(const std::filesystem::path& thread) {
+  std::ifstream in(thread / "syscall");
+  SystemCall call;
+  in >> call.number >> std::hex;
+  for (std::uintptr_t& argument : call.arguments) in >> argument;
+  return in ? call : SystemCall{};
+}
+
+std::optional<ThreadSight> sight_of(const std::filesystem::path& thread) {
+  std::string line;
+  std::getline(std::ifstream(thread / "stat"), line, '\0');
+  const std::size_t after_name = line.rfind(')') + 1;
+  std::istringstream in(line.substr(after_name));
+  char state = 0;
+  in >> state;
+  // They are numbered as in proc(5).
+  std::array<std::int64_t, 16> fields{};
+  for (std::size_t field = 4; field < fields.size(); ++field) in >> fields.at(field);
+  if (!in || state == 'Z') return std::nullopt;
+  using enum ThreadSight::Wait;
+  return ThreadSight{
+      .wait = state == 'S'   ? kind_of_wait(system_call_of(thread))
+              : state == 'D' ? file
+                             : none,
+      .is_runtimes = line.find(fmt::format("({})", runtime_thread_name)) < after_name,
+      .cpu_seconds = static_cast<double>(fields[14] + fields[15]) / static_cast<double>(sysconf(_SC_CLK_TCK)),
+      .sleeps = sum_after(thread / "status", {"voluntary_ctxt_switches:"}),
+      .traffic = sum_after(thread / "io", {"rchar:", "wchar:"}) + fields[12]};
+}
+
+std::vector<int> children_of(const std::filesystem::path& thread) {
+  std::ifstream in(thread / "children");
+  return {std::istream_iterator<int>(in), {}};
+}
+
+std::vector<int> threads_beside(const std::filesystem::path& thread) {
+  std::vector<int> ids;
+  std::error_code failed;
+  for (std::filesystem::directory_iterator each(thread.parent_path(), failed), end; each != end;
+       each.increment(failed))
+    ids.push_back(std::stoi(each->path().filename()));
+  return ids;
+}
+
+}  // namespace troth::runtime
