@@ -367,9 +367,12 @@ void Loader::replay(ThreadContext& context) {
   }
   for (const Replays::Suspended& coroutine : all) {
     // The program may well be right, so the job goes back to its root rather than fail.
-    if (coroutine.outcome == Replayed::other_buffers) {
+    if (coroutine.outcome != Replayed::same) {
+      const char* const deed = coroutine.outcome == Replayed::other_buffers
+                                   ? " passed on other bytes"
+                                   : " acted on other facts about the cluster";
       throw DamagedFile(manifests.at(coroutine.part),
-                        describe(coroutine.spec) + " passed on other bytes when it was replayed");
+                        describe(coroutine.spec) + deed + " when it was replayed");
     }
     loaded_.tasks.push_back(coroutine.task);
   }

@@ -46,8 +46,8 @@ struct Bookmark {
   SharedVector<Given> handles;
   SharedVector<Slice> buffers;  // of the arguments, each with a reference
   SharedVector<Address> made;
-  SharedVector<std::uint32_t> facts;  // about the cluster
-  SharedVector<Origin> origins;       // copies for `handles`, from the first effect on
+  SharedVector<Fact> facts;
+  SharedVector<Origin> origins;  // copies for `handles`, from the first effect on
   Resumption resumption;
 };
 

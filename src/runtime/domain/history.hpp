@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "runtime/domain/cell.hpp"
+#include "runtime/domain/facts.hpp"
 #include "runtime/domain/shared_vector.hpp"
 
 namespace troth::runtime {
@@ -50,10 +51,10 @@ struct Histories {
 
 struct History {
   enum class Event : std::uint32_t {
-    made,    // an Address
-    number,  // a fact about the cluster
-    value,   // a saved image, whose handles are mere addresses and keep nothing alive
-    begun,   // only ever last: the saved image of what an earlier run did next; see task/saved_segment.hpp
+    made,   // an Address
+    fact,   // a Fact
+    value,  // a saved image, whose handles are mere addresses and keep nothing alive
+    begun,  // only ever last: the saved image of what an earlier run did next; see task/saved_segment.hpp
   };
   struct Header {
     Event event;

@@ -232,13 +232,12 @@ void Bookmarker::note_made(const Cell& cell) {
   if (++so_far_.made == longest_log) stop_logging();
 }
 
-// Facts need not be asked for as often in each run, since a process may remember one.
-std::uint32_t Bookmarker::fact(std::uint32_t present) {
-  if (repeats_) return so_far_.facts < mark_.done.facts ? mark_.facts.items()[so_far_.facts++] : present;
-  if (!logs_) return present;
+std::uint32_t Bookmarker::fact(Fact present) {
+  if (repeats_) return earlier_facts_.answer(present);
+  if (!logs_) return present.answer;
   *mark_.facts.extend(flow_) = present;
   if (++so_far_.facts == longest_log) stop_logging();
-  return present;
+  return present.answer;
 }
 
 void Bookmarker::count_effect() {
@@ -260,7 +259,8 @@ void Bookmarker::count_effect() {
 void Bookmarker::begin_repeating(Parcel& begun) {
   ByteReader notes({begun.buffers().back().data, begun.buffers().back().size});
   mark_.done = notes.get<Bookmark::Deeds>();
-  while (!notes.rest().empty()) *mark_.facts.extend(flow_) = notes.get<std::uint32_t>();
+  earlier_facts_ = {};
+  while (!notes.rest().empty()) earlier_facts_.add(*mark_.facts.extend(flow_) = notes.get<Fact>());
   made_before_.clear();
   for (Handle& handle : begun.handles().last(mark_.done.made)) {
     *mark_.made.extend(flow_) = handle.cell->address;

@@ -65,7 +65,7 @@ class Bookmarker {
   // The promise that the first run made next, with a reference. Requires: repeats().
   Cell& next_made();
   void note_made(const Cell& cell);
-  std::uint32_t fact(std::uint32_t present);
+  std::uint32_t fact(Fact present);
   void end_effect() {
     step();
     if (logs_ || repeats_) count_effect();
@@ -116,6 +116,7 @@ class Bookmarker {
   std::size_t hashed_bytes_ = 0;
   std::size_t cleared_bytes_ = 0;
   std::vector<Cell*> made_before_;
+  EarlierFacts earlier_facts_;
 };
 
 }  // namespace troth::runtime

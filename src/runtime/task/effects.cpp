@@ -153,9 +153,9 @@ Cell& Worker::make_recorded_cell(DomainIndex home, std::uint32_t references) {
   return cell;
 }
 
-std::uint32_t Worker::record_fact(std::uint32_t fact) {
+std::uint32_t Worker::record_fact(Fact fact) {
   const Entry entry(*this);
-  return recorder_.number(bookmarker_.fact(fact));
+  return recorder_.fact({fact.question, bookmarker_.fact(fact)});
 }
 
 void Worker::refuse_empty_input(std::uint32_t kind, Parcel& arguments) {
@@ -173,7 +173,10 @@ Cell* Worker::spawn(std::uint32_t kind, Parcel& arguments, const hints* wishes, 
   }
   const Effect effect(*this, arguments);
   meter_.stamp_spawn(arguments, children_);
-  if (recorder_.active()) recorder_.effect(kind, arguments);
+  if (recorder_.active()) {
+    recorder_.effect(kind, arguments);
+    recorder_.effect(site_of(where));
+  }
   const bool is_usual =
       (task_->spec.flags & TaskSpec::unsure) == 0 &&
       (wishes == nullptr || (!wishes->droppable && wishes->manner == detail::Manner::usual));
@@ -304,6 +307,7 @@ Cell* Worker::new_promise(std::string_view label, place home, detail::SourceLine
       !domain().alone() && home.by != place::rule::inherit && home.by != place::rule::anywhere;
   std::optional<Entry> entry;
   if (recorder_.active()) entry.emplace(*this);
+  if (recorder_.active()) recorder_.effect(site_of(where), label);  // unless the entry has stopped it
   Cell& cell = make_cell(placed ? placer_.home_of(task_->spec.team, home) : domain().index, 1);
   set_origin(cell, child_name(task_->spec.name, children_++), task_->spec.kind, site_of(where), label);
   task_->hold(*cell.origin);

@@ -25,7 +25,7 @@ LoopPlan plan_loop() {
     seen.most_merged.store(nanoseconds != 0 ? merged_picoseconds / (1000 * nanoseconds / indices + 1) : 0);
   }
   return {spec.name, spec.kind, spec.site.file, spec.site.line,
-          loop_worker().observe(seen.most_merged.load())};
+          loop_worker().observe({runtime::Fact::merged_indices, seen.most_merged.load()})};
 }
 
 void rethrow_for(const LoopPlan& loop) {
@@ -36,8 +36,7 @@ LoopClock::LoopClock() : began_(loop_time()) {}
 
 bool LoopClock::is_late() const {
   const bool is_late = loop_time() - began_ > late_nanoseconds;
-  // Not 0, which a repeated task that asks for one more fact could take for its count of machines.
-  return loop_worker().observe(is_late ? 2 : 1) == 2;
+  return loop_worker().observe({runtime::Fact::is_late, is_late ? 1U : 0U}) != 0;
 }
 
 void LoopClock::report(const LoopPlan& loop, std::int64_t indices) const {

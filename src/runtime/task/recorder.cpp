@@ -195,6 +195,16 @@ void Recorder::effect(const Address& address) {
   history_->effects = child_name(child_name(history_->effects ^ words[0], 0) ^ words[1], 0);
 }
 
+void Recorder::effect(Site site, std::string_view label) {
+  history_->effects = child_name(history_->effects ^ site.file, site.line);
+  if (!label.empty()) history_->effects = XXH3_64bits_withSeed(label.data(), label.size(), history_->effects);
+}
+
+void Recorder::note_abandoned(std::span<Cell* const> promises) {
+  for (const Cell* const promise : promises)
+    history_->effects += XXH3_64bits(&promise->address, sizeof promise->address);
+}
+
 void Recorder::forget_padded(const Parcel& parcel) {
   std::erase_if(padded_, [&](const auto& note) { return note.first == &parcel; });
 }
@@ -257,8 +267,22 @@ bool Recorder::has_unplayed() {
   return !unplayed_.rest().empty();
 }
 
+// Returns false if the next event is no fact.
+bool Recorder::take_fact() {
+  if (diverged_ || !has_unplayed() || ByteReader(unplayed_).get<History::Header>().event != Event::fact)
+    return false;
+  earlier_facts_.add(ByteReader(unplayed_.take(unplayed_.get<History::Header>().size)).get<Fact>());
+  return true;
+}
+
+bool Recorder::has_more_than_facts() {
+  earlier_facts_.pass_unused();
+  while (take_fact()) earlier_facts_.pass_unused();
+  return !diverged_ && has_unplayed();
+}
+
 std::optional<Bytes> Recorder::next_event(Event expected) {
-  if (!diverged_ && has_unplayed()) {
+  if (has_more_than_facts()) {
     const auto header = unplayed_.get<History::Header>();
     if (header.event == expected) return unplayed_.take(header.size);
   }
@@ -277,13 +301,14 @@ Cell& Recorder::made(Cell& fresh) {
   return resolver_->cell(ByteReader(*address).get<Address>());
 }
 
-std::uint32_t Recorder::number(std::uint32_t fact) {
+std::uint32_t Recorder::fact(Fact present) {
   if (!replaying()) {
-    if (make_room()) record(Event::number, bytes_of(fact));
-    return fact;
+    if (make_room()) record(Event::fact, bytes_of(present));
+    return present.answer;
   }
-  const std::optional<Bytes> saved = next_event(Event::number);
-  return saved ? ByteReader(*saved).get<std::uint32_t>() : fact;
+  while (!earlier_facts_.has_unused(present.question) && take_fact()) {
+  }
+  return earlier_facts_.answer(present);
 }
 
 Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
@@ -294,6 +319,7 @@ Parcel& Recorder::begin_replay(History& history, Resolver& resolver) {
   saved_effects_ = std::exchange(history.effects, 0);
   saved_buffers_ = std::exchange(history.buffers, 0);
   diverged_ = false;
+  earlier_facts_ = {};
   padded_.clear();
   Parcel* const arguments = next_value(nullptr);
   if (unreadable_) std::rethrow_exception(unreadable_);
@@ -311,7 +337,7 @@ bool Recorder::take_begun() {
 }
 
 Parcel* Recorder::next_value(const Cell* promise) {
-  if (diverged_ || !has_unplayed() || take_begun()) return nullptr;
+  if (!has_more_than_facts() || take_begun()) return nullptr;
   const std::optional<Bytes> saved = next_event(Event::value);
   if (!saved) return nullptr;
   ByteReader image(*saved);
@@ -323,15 +349,17 @@ Parcel* Recorder::next_value(const Cell* promise) {
   return &value;
 }
 
-Replayed Recorder::end_replay() {
-  const bool same = !diverged_ && !has_unplayed() && history_->effects == saved_effects_;
+Replayed Recorder::end_replay(bool is_suspended) {
+  const bool same =
+      !has_more_than_facts() && !diverged_ && is_suspended && history_->effects == saved_effects_;
   if (unreadable_) std::rethrow_exception(unreadable_);
   if (chunk_ != nullptr) context_.release(*std::exchange(chunk_, nullptr));
   if (history_->store != nullptr) set_charge(*history_->store, bytes_in_memory(*history_));
   const bool same_buffers = history_->buffers == saved_buffers_;
   history_ = nullptr;
   resolver_ = nullptr;
-  return !same ? Replayed::different : same_buffers ? Replayed::same : Replayed::other_buffers;
+  if (!same) return earlier_facts_.has_asked_otherwise() ? Replayed::other_facts : Replayed::different;
+  return same_buffers ? Replayed::same : Replayed::other_buffers;
 }
 
 }  // namespace troth::runtime

@@ -8,6 +8,7 @@ namespace troth::runtime {
 enum class Replayed : std::uint8_t {
   same,
   other_buffers,  // only bytes differ that the program may never read: in buffers, or in `as_bytes` types
+  other_facts,    // it differs, but its process may have remembered a fact that has changed since
   different,
 };
 
@@ -41,12 +42,16 @@ class Recorder {
     if (active() && !replaying()) history_->taken_bytes += bytes;
   }
   void effect(const Address& address);
+  // Readers see these two in errors.
+  void effect(Site site, std::string_view label = {});
+  // Their order does not matter, since all fail as the segment ends.
+  void note_abandoned(std::span<Cell* const> promises);
   // For each part in turn that may have padding, before the effect of its parcel.
   void note_padded(Parcel& parcel, Bytes part, std::uint64_t digest);
   void effect(std::uint32_t kind, Parcel& parcel);
   // In a replay these two return what the first run saw, and made() takes `fresh`.
   Cell& made(Cell& fresh);
-  std::uint32_t number(std::uint32_t fact);
+  std::uint32_t fact(Fact present);
 
   // Starts to play a restored history, and returns the task's arguments. Its inputs are the first values.
   Parcel& begin_replay(History& history, Resolver& resolver);
@@ -55,7 +60,7 @@ class Recorder {
   void make_room_to_replay(std::size_t bytes) { resolver_->make_room(bytes); }
   void uncache(Block& block) { resolver_->uncache(block); }
   // Says whether the replay used the whole history and had the same effects.
-  Replayed end_replay();
+  Replayed end_replay(bool is_suspended);
 
  private:
   void forget_padded(const Parcel& parcel);
@@ -71,6 +76,8 @@ class Recorder {
   void set_charge(History::Store& store, std::size_t bytes);
   void free_events(History& history);
   bool has_unplayed();
+  bool take_fact();
+  bool has_more_than_facts();
   bool take_begun();
   std::optional<Bytes> next_event(History::Event expected);
 
@@ -87,6 +94,7 @@ class Recorder {
   Block* chunk_ = nullptr;      // that is being played
   std::uint64_t saved_effects_ = 0;
   std::uint64_t saved_buffers_ = 0;
+  EarlierFacts earlier_facts_;
   bool diverged_ = false;
   std::exception_ptr unreadable_;  // kept from the coroutine, which could catch it
 };

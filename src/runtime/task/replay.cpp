@@ -35,8 +35,7 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
   if (spec.keeps_worker()) residents_.add(coroutine, arguments.maker);
   Task& task = play(spec, arguments, result, coroutine);
   task_ = nullptr;
-  const Replayed outcome = recorder_.end_replay();
-  return {&task, coroutine.frame != nullptr ? outcome : Replayed::different};
+  return {&task, recorder_.end_replay(coroutine.frame != nullptr)};
 }
 
 void Worker::resume_replayed(Task& task) {

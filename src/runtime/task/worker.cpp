@@ -431,6 +431,7 @@ void Worker::end_segment() {
 }
 
 void Worker::fail_abandoned() {
+  if (recorder_.active()) recorder_.note_abandoned(abandoned_);
   for (Cell* const cell : abandoned_) {
     if (!recorder_.replaying()) {
       const bool threw = returned_value_ != nullptr && returned_value_->failed;
