@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "base/host_and_port.hpp"
+#include "base/own_connect.hpp"
 
 namespace troth::rma {
 namespace {
@@ -68,7 +69,7 @@ Descriptor dial(const SocketAddress& address) {
   Descriptor result(socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!result) return result;
   tune(result, address);
-  if (connect(result.get(), &address.any, sizeof address) != 0 && errno != EINPROGRESS) {
+  if (own_connect(result.get(), &address.any, sizeof address) != 0 && errno != EINPROGRESS) {
     return {};
   }
   return result;

@@ -16,6 +16,7 @@
 #include "runtime/guest/children.hpp"
 #include "runtime/guest/identity.hpp"
 #include "runtime/guest/libraries.hpp"
+#include "runtime/guest/notice.hpp"
 #include "runtime/guest/open_files.hpp"
 #include "runtime/guest/process_limits.hpp"
 #include "runtime/guest/standard_input.hpp"
@@ -190,24 +191,6 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
   return nodes;
 }
 
-// Slurm and systemd send SIGTERM to every process, and the keeper needs the nodes for a final cut. Unlike
-// SIG_IGN, a handler is not passed on to the programs that tasks start.
-void leave_notice_to_keeper() {
-  struct sigaction action {};
-  if (sigaction(SIGTERM, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) return;
-  action.sa_flags = SA_SIGINFO | SA_RESTART;
-  action.sa_sigaction = [](int number, siginfo_t* info, void*) {
-    // The job may mean to end itself, or a child that it has forked.
-    const int saved = errno;
-    const bool is_from_job = info->si_pid != 0 && getpgid(info->si_pid) == getpgrp();
-    errno = saved;
-    if (!is_from_job) return;
-    (void)std::signal(number, SIG_DFL);
-    (void)raise(number);
-  };
-  sigaction(SIGTERM, &action, nullptr);
-}
-
 void run_domain(const launch::Launch& launch, const Attempt& attempt, const Processes& processes) {
   const bool forks = processes.forks;
   prepare_standard_streams(launch);
@@ -227,7 +210,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   report_crashes(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
-    leave_notice_to_keeper();
+    leave_notice_to_keeper(processes.files.indivisible() >= 0);
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));

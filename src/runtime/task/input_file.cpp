@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/own_connect.hpp"
 #include "base/socket_transfer.hpp"
 #include "base/whole_file.hpp"
 #include "runtime/domain/direct_inputs.hpp"
@@ -48,8 +49,7 @@ void InputFile::read_placed(std::uint64_t offset, std::span<char> into) const {
   const launch::RangeRequest request{placed_->number, offset, into.size()};
   const sockaddr_un address = launch::input_address(attempt_.input_socket);
   const int keeper = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  if (TEMP_FAILURE_RETRY(::connect(keeper, reinterpret_cast<const sockaddr*>(&address), sizeof address)) !=
-          0 ||
+  if (TEMP_FAILURE_RETRY(own_connect(keeper, &address, sizeof address)) != 0 ||
       !transfer(::send, keeper, &request, 1) || !transfer(::recv, keeper, into.data(), into.size()))
     give_up();
   ::close(keeper);

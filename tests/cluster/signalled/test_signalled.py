@@ -1,0 +1,62 @@
+"""SIGTERM reaches every process of a machine, and nothing that it did to a task is saved."""
+
+import ctypes
+import os
+import signal
+import socket
+
+from harness import BIN, ClusterTest, eventually
+
+JOB = "exposed"
+
+
+class SignalledTest(ClusterTest):
+    def runs(self) -> list[str]:
+        notes = self.scratch / "runs"
+        return notes.read_text().splitlines() if notes.exists() else []
+
+    def begin(self, way: str) -> None:
+        self.troth("up", "--machines", 2, "--nodes", 2, "--workers", 1)
+        self.troth("submit", "--id", JOB, "--", BIN.parent / "tests/exposed", way, self.scratch)
+        self.node, self.thread = map(int, eventually("the task waits", self.runs)[0].split())
+        self.group = os.getpgid(self.node)
+
+    def outcome(self) -> tuple[str, int]:
+        """Returns the result after a final cut, and how often the task ran."""
+        (self.scratch / "gate").touch()
+        self.troth("hold", JOB)
+        self.troth("resume", JOB)
+        self.troth("send", JOB, "end", self.scratch / "gate")
+        return self.wait(JOB)["result"], len(self.runs())
+
+    def await_death(self) -> None:
+        eventually("its node dies", lambda: self.node not in self.processes())
+
+    def test_a_task_whose_child_is_killed_runs_again(self) -> None:
+        self.begin("child")
+        os.killpg(self.group, signal.SIGTERM)
+        self.assertEqual(self.outcome(), ("whole", 2))
+
+    def test_a_task_whose_server_stops_runs_again(self) -> None:
+        with socket.socket(socket.AF_UNIX) as server:
+            server.bind(str(self.scratch / "server"))
+            server.listen()
+            self.begin("server")
+            os.killpg(self.group, signal.SIGTERM)
+        self.assertEqual(self.outcome(), ("whole", 2))
+
+    def test_a_task_whose_sleep_is_interrupted_runs_again(self) -> None:
+        self.begin("sleep")
+        self.assertEqual(ctypes.CDLL(None).tgkill(self.node, self.thread, signal.SIGTERM), 0)
+        self.assertEqual(self.outcome(), ("whole", 2))
+
+    def test_a_task_that_the_programs_own_handler_stops_runs_again(self) -> None:
+        self.begin("handler")
+        os.killpg(self.group, signal.SIGTERM)
+        self.await_death()
+        self.assertEqual(self.outcome(), ("whole", 2))
+
+    def test_a_task_that_cannot_have_noticed_keeps_its_work(self) -> None:
+        self.begin("poll")
+        os.killpg(self.group, signal.SIGTERM)
+        self.assertEqual(self.outcome(), ("whole", 1))
