@@ -1,4 +1,5 @@
 // What a task's second run is told, and in what it must agree with the first.
+#include "runtime/task/worker.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim::second_run {
@@ -9,7 +10,7 @@ using Word = std::uint64_t;
 constexpr Duration loss_at = 100ms;
 
 // As if a process remembered an answer in one attempt, and had to ask for it in the other.
-bool is_first_run() { return Timeline::current().now() < Instant() + loss_at; }
+bool is_first_run() { return runtime::Worker::current()->domain().attempt.number == 1; }
 
 Word outlast_the_loss() {
   spend(2 * loss_at);

@@ -51,8 +51,9 @@ struct WorkerState {
   std::atomic<bool> awaits_keeper{false};                // if it is running: so it is not stuck
   std::atomic<int> thread_id{0};
   alignas(64) KeptSpawns kept;
-  std::atomic<Epoch> epoch{1};             // nothing that it runs from now on is older
-  std::atomic<const Task*> task{nullptr};  // the last that it took up, which may have ended
+  std::atomic<Epoch> epoch{1};                 // nothing that it runs from now on is older
+  std::atomic<const Task*> task{nullptr};      // the last that it took up, which may have ended
+  std::atomic<const Task*> replayed{nullptr};  // the coroutine that it is rebuilding
   std::atomic<bool> polling{false};
   Tally residents;  // coroutines that will resume only here
   Tally finished;

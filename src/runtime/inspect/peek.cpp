@@ -67,6 +67,11 @@ std::optional<TaskSight> Peek::task(const Task* at) const {
 std::optional<TaskSight> Peek::running_on(const WorkerState& thread) const {
   const std::uint32_t state = thread.state.load(std::memory_order_relaxed);
   if (state != WorkerState::running && state != WorkerState::blocked) return std::nullopt;
+  // A replay's result does not point at it yet.
+  if (const Task* const replayed = thread.replayed.load()) {
+    const TaskSight sight{replayed, glance(replayed->spec), glance(replayed->result), glance(replayed->node)};
+    if (thread.replayed.load() == replayed) return sight;
+  }
   return task(thread.task.load(std::memory_order_relaxed));
 }
 

@@ -9,8 +9,7 @@ Task& Worker::play(const TaskSpec& spec, Parcel& arguments, Cell& result, Corout
   task.result = &result;
   task.coroutine = &coroutine;
   task.node = node_;
-  result.producer = &task;
-  thread().task.store(&task, relaxed);
+  thread().replayed.store(&task);
   for (Waiter& waiter : task.waiters()) {
     Parcel*& input = task.inputs()[&waiter - task.waiters().data()];
     input = recorder_.next_value(waiter.cell);
@@ -35,11 +34,13 @@ std::pair<Task*, Replayed> Worker::replay(const TaskSpec& spec, Cell& result, Co
   if (spec.keeps_worker()) residents_.add(coroutine, arguments.maker);
   Task& task = play(spec, arguments, result, coroutine);
   task_ = nullptr;
+  thread().replayed.store(nullptr);
   return {&task, recorder_.end_replay(coroutine.frame != nullptr)};
 }
 
 void Worker::resume_replayed(Task& task) {
   thread().unfinished.add(1);
+  task.result->producer = &task;
   task.result->task_epoch.store(epoch_, std::memory_order_release);
   wait(task, {&task.coroutine->waiter, 1});
 }
