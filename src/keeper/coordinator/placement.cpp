@@ -46,8 +46,8 @@ SharedNames Placement::usually_acceptable(const Fleet& fleet) {
 }
 
 SharedNames Placement::accepted_of(const Fleet& fleet, const SharedNames& usual) const {
-  const bool is_usual = refused_.empty() && unfit_.empty() && !faults_.has_suspects() && !wants_largest_ &&
-                        stay_ == 0 && least_machines_ == 1 && least_ <= usual->size();
+  const bool is_usual = refused_.empty() && unfit_.empty() && shunned_.empty() && !faults_.has_suspects() &&
+                        !wants_largest_ && stay_ == 0 && least_machines_ == 1 && least_ <= usual->size();
   return is_usual ? usual : std::make_shared<const Names>(acceptable(fleet));
 }
 
@@ -85,7 +85,8 @@ void Placement::claim(Bid& bid) const {
   bid.machines = previous_;
   bid.machines.resize(std::min(previous_working_, previous_.size()));
   std::erase_if(bid.machines, [this](const std::string& name) {
-    return faults_.is_suspect(name) || refused_.contains(name) || unfit_.contains(name);
+    return faults_.is_suspect(name) || refused_.contains(name) || unfit_.contains(name) ||
+           shunned_.contains(name);
   });
   bid.claims = !aside_;
 }
@@ -162,7 +163,9 @@ Names Placement::acceptable(const Fleet& fleet) const {
   Names fit =
       without(pool, [&](const std::string& name) { return is_benched(name) && unfit_.contains(name); });
   Names rested = without(pool, is_benched);
-  return !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
+  Names usable = !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
+  Names others = without(usable, [this](const std::string& name) { return shunned_.contains(name); });
+  return others.size() >= std::max<std::size_t>(needed, 1) ? others : usable;
 }
 
 // One in another failure domain: the one that it had, or else one far away. One that could not take over

@@ -75,6 +75,8 @@ class Placement {
   void note_unfit(const std::string& machine) { unfit_.insert(machine); }
   // The spare of `machine` takes no copies. Returns whether there is another that has not been tried.
   [[nodiscard]] bool replace_spare(const std::string& machine, const std::string& spare, const Fleet& fleet);
+  // The job does without these, if enough others are left.
+  void shun(std::set<std::string> machines) { shunned_ = std::move(machines); }
   // The job has advanced on `machines`.
   void note_fit(const Names& machines);
 
@@ -122,6 +124,7 @@ class Placement {
   FaultRecord faults_;
   std::set<std::string> refused_;
   std::set<std::string> unfit_;
+  std::set<std::string> shunned_;
   std::size_t least_machines_ = 1;   // it has run out of memory on fewer
   std::size_t least_from_root_ = 1;  // the same, with no checkpoint to blame
   Instant ran_out_at_;
