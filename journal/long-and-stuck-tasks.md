@@ -21,9 +21,14 @@ A run that does not repeat sends the job to its root, since bytes that a correct
 
 | Option | Verdict |
 |---|---|
-| A time limit, doubled at each restart | Not built. It guesses, and a task of an hour would take up to three. |
+| A time limit on every task, doubled at each restart | Not built. It guesses, and a task of an hour would take up to three. |
 | Run it elsewhere, and take the first result | Not built. That needs a verdict on every effect of both runs, in the data path. The stuck worker would keep its handles, its locks and its coroutines for ever. |
-| **Rehearse it elsewhere with no effects, and if that ends, treat the machine as failed** | The two runs are the evidence. Ending the attempt then frees everything and mixes nothing, as for any failure. The task runs a third time, and the job restarts. |
+| Rehearse it elsewhere with no effects, and if that ends, treat the machine as failed | Released, and [deleted](bugs/rehearsal-spoils-a-file.md). A task's files, locks and child processes cannot be muted. [experiments/rehearsals.md](../experiments/rehearsals.md) says where the code is. |
+| **A growing time limit, only on a task whose thread shows no progress** | A wrong guess costs an attempt and never an answer. It needs no bookmark, room or second machine, so it also covers replays, pinned tasks and narrow trunks. |
+
+The domains only report, and the coordinator judges. A task may wait for a lock that is held on another machine, and to stop it ends every task of the attempt. Only the merged tally shows whether anything else is at work.
+A loop that sleeps and tries again may be stuck too, so it gets 30 times the patience and no exemption. The patience is the job's and not the task's, or a thousand tasks that each wait for a slow server would cost a thousand attempts.
+A new coordinator begins again with 10 s.
 
 ## Wrong guesses
 

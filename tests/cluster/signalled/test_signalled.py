@@ -21,13 +21,13 @@ class SignalledTest(ClusterTest):
         self.node, self.thread = map(int, eventually("the task waits", self.runs)[0].split())
         self.group = os.getpgid(self.node)
 
-    def outcome(self) -> tuple[str, int]:
-        """Returns the result after a final cut, and how often the task ran."""
+    def outcome(self) -> tuple[str, bool]:
+        """Returns the result after a final cut, and whether the task ran again."""
         (self.scratch / "gate").touch()
         self.troth("hold", JOB)
         self.troth("resume", JOB)
         self.troth("send", JOB, "end", self.scratch / "gate")
-        return self.wait(JOB)["result"], len(self.runs())
+        return self.wait(JOB)["result"], len(self.runs()) > 1
 
     def await_death(self) -> None:
         eventually("its node dies", lambda: self.node not in self.processes())
@@ -35,7 +35,7 @@ class SignalledTest(ClusterTest):
     def test_a_task_whose_child_is_killed_runs_again(self) -> None:
         self.begin("child")
         os.killpg(self.group, signal.SIGTERM)
-        self.assertEqual(self.outcome(), ("whole", 2))
+        self.assertEqual(self.outcome(), ("whole", True))
 
     def test_a_task_whose_server_stops_runs_again(self) -> None:
         with socket.socket(socket.AF_UNIX) as server:
@@ -43,20 +43,20 @@ class SignalledTest(ClusterTest):
             server.listen()
             self.begin("server")
             os.killpg(self.group, signal.SIGTERM)
-        self.assertEqual(self.outcome(), ("whole", 2))
+        self.assertEqual(self.outcome(), ("whole", True))
 
     def test_a_task_whose_sleep_is_interrupted_runs_again(self) -> None:
         self.begin("sleep")
         self.assertEqual(ctypes.CDLL(None).tgkill(self.node, self.thread, signal.SIGTERM), 0)
-        self.assertEqual(self.outcome(), ("whole", 2))
+        self.assertEqual(self.outcome(), ("whole", True))
 
     def test_a_task_that_the_programs_own_handler_stops_runs_again(self) -> None:
         self.begin("handler")
         os.killpg(self.group, signal.SIGTERM)
         self.await_death()
-        self.assertEqual(self.outcome(), ("whole", 2))
+        self.assertEqual(self.outcome(), ("whole", True))
 
     def test_a_task_that_cannot_have_noticed_keeps_its_work(self) -> None:
         self.begin("poll")
         os.killpg(self.group, signal.SIGTERM)
-        self.assertEqual(self.outcome(), ("whole", 1))
+        self.assertEqual(self.outcome(), ("whole", False))
