@@ -234,8 +234,8 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     ++index;
   }
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
-  const auto [newest, source] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
-  const Table& table = newest.table;
+  auto [newest, source] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
+  Table& table = newest.table;
   if (plan.approve) plan.approve(table);
 
   std::vector<Holder> staying = offers_in(sealed);
@@ -274,6 +274,8 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   }
   if (peers.rival_era() >= plan.old.era && peers.rival_era() != 0)
     next.last_override = {next.token, last_era};
+  if (const std::vector<Write> writes = plan.tidy(table.select("", true)); !writes.empty())
+    table.apply(writes);
   const json found{{"layout", next}, {"table", table}};
   const Duration limit = step_limit + time_to_send(encode(found).size() * next.holders.size());
   demand_of_all(peers, staying, "found", found, limit);

@@ -32,7 +32,8 @@ struct Handover {
   std::string leaving;  // one of two mirrors, which is sealed and read, and gives its place to the newcomer
   std::set<std::string> lost;  // that the operator gave up on, whether voters or not
   std::string splits_from;     // the cluster's id, if the new era is to be of another
-  std::function<std::string(const std::vector<Record>&)> digest;  // as in Options
+  std::function<std::string(const std::vector<Record>&)> digest;  // these two as in Options
+  std::function<std::vector<Write>(const std::vector<Record>&)> tidy;
   // Optional. It sees the records before any copy is replaced, and may throw.
   std::function<void(const Table&)> approve;
 };

@@ -38,6 +38,13 @@ Options completed(Options options) {
       return std::string();  // which equals no other
     }
   };
+  options.tidy = [tidy = std::move(options.tidy)](const std::vector<Record>& records) {
+    try {
+      return tidy ? tidy(records) : std::vector<Write>();
+    } catch (const std::exception&) {
+      return std::vector<Write>();  // the catalog opens all the same
+    }
+  };
   options.dir = std::filesystem::absolute(options.dir);
   return options;
 }
@@ -98,6 +105,8 @@ class OwnCatalog {
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const { return replica_.etcd_ports(); }
   Peers& peers() { return peers_; }
 
+  void end_era(std::uint64_t era) { steward_.end_era(era); }
+
   void begin_leaving() {
     replica_.note_leaving();
     peers_.hurry();
@@ -105,7 +114,7 @@ class OwnCatalog {
 
   [[nodiscard]] Health health() const {
     const Layout layout = peers_.layout();
-    Health health{.problem = peers_.aloof() ? "" : steward_.problem()};
+    Health health{.problem = peers_.aloof() ? "" : steward_.problem(), .era = layout.era};
     // A machine is listed from when it votes, until a restart would no longer wait for it.
     std::set<std::string> holders;
     for (const Layout& each : {layout, notebook_.page().layout}) {
@@ -309,6 +318,10 @@ void Service::hear(const std::string& news) {
 
 void Service::suggest(const Move& move) {
   if (parts_->own) parts_->own->peers().suggest(move);
+}
+
+void Service::end_era(std::uint64_t era) {
+  if (parts_->own) parts_->own->end_era(era);
 }
 
 Health Service::health() const {

@@ -74,6 +74,8 @@ struct Options {
   std::function<std::string(const std::vector<Record>&, const std::vector<std::string>& lost)> objection;
   // Optional. Sums up what must not be lost of those records, and may throw. By default that is all of them.
   std::function<std::string(const std::vector<Record>&)> digest;
+  // Optional. What to change in those records before a new era is founded on them, and may throw.
+  std::function<std::vector<Write>(const std::vector<Record>&)> tidy;
 };
 
 // For `troth status`.
@@ -86,6 +88,7 @@ struct Health {
   std::string problem;                 // "" or a sentence, such as which machine's disk is awaited
   std::vector<std::string> restarted;  // those holders that do not serve, and are about to be replaced
   bool healing = false;                // there are some, or a machine is about to join or leave the holders
+  std::uint64_t era = 0;               // see layout.hpp
 };
 
 // A machine that should hold the catalog in another's place.
@@ -139,6 +142,9 @@ class Service {
 
   // It is made once the first holder and the newcomer have both been told, and while all holders work.
   void suggest(const Move& move);
+  // Has that era of the keepers' own etcd give way to another, whose files have no trace of what was erased.
+  // That is done once the first holder has been told, and while all holders work.
+  void end_era(std::uint64_t era);
 
   [[nodiscard]] Health health() const;
   // Whether `machine` is one of Health::holders, and had that contact() when it became one.

@@ -146,7 +146,11 @@ void Steward::consider_handover(const Layout& layout) {
   }
   const bool growing =
       !layout.etcd && !newcomers.empty() && (census.seated == layout.holders.size() || !leaving.empty());
-  if (!growing && !broken(layout, census)) return;
+  const bool renewing =
+      layout.etcd && layout.era <= era_to_end_ && census.seated == layout.holders.size() &&
+      std::ranges::all_of(census.views, [](const View& view) { return view.has_etcd && !view.leaving; });
+  const bool optional = growing || renewing;
+  if (!optional && !broken(layout, census)) return;
 
   if (layout.holders.size() == 1 && others.empty()) {
     const bool expects_company = options_.start == Start::join || options_.expected_machines > 1;
@@ -160,13 +164,13 @@ void Steward::consider_handover(const Layout& layout) {
     if (!answer.value) return;
   }
   census = count(layout, waiver.lost);
-  if (peers_.layout().newer_than(layout) || (!growing && !broken(layout, census))) return;
+  if (peers_.layout().newer_than(layout) || (!optional && !broken(layout, census))) return;
   const bool overridden =
       std::ranges::any_of(waiver.lost, [&](const auto& name) { return layout.find(name); });
   Handover plan{.old = layout,
                 .staying = census.staying,
                 .newcomers = newcomers,
-                .optional = growing,
+                .optional = optional,
                 .overridden = overridden,
                 .leaving = leaving,
                 .lost = waiver.lost};
@@ -203,6 +207,7 @@ bool Steward::confirm_etcd(const Handover& plan) {
 
 void Steward::run(Handover plan) {
   plan.digest = options_.digest;
+  plan.tidy = options_.tidy;
   if (!confirm_etcd(plan)) return;
   // The pause grows while handovers keep coming, whether they fail or their eras do.
   if (now() - next_handover_ > max_handover_pause) handover_pause_ = {};

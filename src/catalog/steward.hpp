@@ -1,6 +1,8 @@
 // Decides when this machine should hand the catalog over to a new era, and says why it is stalled.
 #pragma once
 
+#include <atomic>
+
 #include "catalog/handover.hpp"
 #include "catalog/healer.hpp"
 
@@ -17,6 +19,7 @@ class Steward {
   // Returns "", or why a handover without just these machines has been refused. No machines withdraws it.
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& machines, bool force);
   [[nodiscard]] std::string problem() const;
+  void end_era(std::uint64_t era) { era_to_end_ = era; }
 
  private:
   // The voters of a layout, as last heard.
@@ -67,6 +70,7 @@ class Steward {
   Instant era_seen_;     // when it was first seen
   Instant era_active_;   // when it was last seen to be active
 
+  std::atomic<std::uint64_t> era_to_end_ = 0;
   mutable std::mutex mutex_;
   Waiver given_up_;
   Layout given_up_in_;

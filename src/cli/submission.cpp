@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@
 #include "cli/placed_inputs.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
+#include "control/variables_file.hpp"
 #include "folder/identity.hpp"
 #include "launch/file_names.hpp"
 #include "launch/spared_inputs.hpp"
@@ -218,6 +220,18 @@ void name_inputs(keeper::Submission& submission, const std::vector<NamedInput>& 
   }
 }
 
+// Their file is in memory, so that a command that is killed leaves none. It lasts as long as what is
+// returned.
+keeper::Descriptor enclose_variables(Parcel& parcel) {
+  const std::string content = keeper::withdraw_variables(parcel.submission);
+  keeper::Descriptor file(::memfd_create("variables", MFD_CLOEXEC));
+  if (file.get() < 0 || ::write(file.get(), content.data(), content.size()) != std::ssize(content))
+    keeper::throw_errno("cannot hold the job's variables");
+  parcel.files[parcel.submission.inputs.at(keeper::variables_input).hash] =
+      fmt::format("/proc/self/fd/{}", file.get());
+  return file;
+}
+
 }  // namespace
 
 Parcel wrap(const JobOptions& options) {
@@ -282,7 +296,8 @@ Parcel wrap(const JobOptions& options) {
   return parcel;
 }
 
-void submit(Client& client, const Parcel& parcel, Duration patience) {
+void submit(Client& client, Parcel parcel, Duration patience) {
+  const keeper::Descriptor variables = enclose_variables(parcel);
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};

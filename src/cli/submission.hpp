@@ -45,7 +45,7 @@ struct Parcel {
 [[nodiscard]] Parcel wrap(const JobOptions& options);
 
 // Returns once the job is durable.
-void submit(Client& client, const Parcel& parcel, Duration patience);
+void submit(Client& client, Parcel parcel, Duration patience);
 
 // Whether a job failed because its program read a standard input that had not been sent with it.
 [[nodiscard]] bool lacked_standard_input(const Json& job);

@@ -105,23 +105,4 @@ std::string advice_on_variables(const Environment& recorded, const Environment& 
          name;
 }
 
-bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers) {
-  offered.lacks_standard_input = recorded.lacks_standard_input;  // it may come from another shell
-  offered.origins = recorded.origins;
-  // The same command, repeated after an upgrade.
-  if (!recorded.environment.contains(keeper_names_variable)) {
-    Environment implied = base_environment();
-    for (const char* name : kernel_variables) {
-      if (keepers.contains(name)) implied[name] = keepers.at(name);
-    }
-    for (const auto& [name, value] : implied) {
-      const auto found = offered.environment.find(name);
-      if (found != offered.environment.end() && found->second == value &&
-          !recorded.environment.contains(name))
-        offered.environment.erase(found);
-    }
-  }
-  return Json(recorded) == Json(offered);
-}
-
 }  // namespace troth::keeper

@@ -37,7 +37,4 @@ void record_variable(Environment& recorded, const std::string& name, const std::
 // A line to add to the error of a program that did not start, if it lacked its keeper's LD_LIBRARY_PATH.
 [[nodiscard]] std::string advice_on_variables(const Environment& recorded, const Environment& keepers);
 
-// Whether a client that offers a job's id again means the same job.
-[[nodiscard]] bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers);
-
 }  // namespace troth::keeper

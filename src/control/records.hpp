@@ -30,7 +30,7 @@ using Names = std::vector<std::string>;
 // The version of every message, catalog record and file that a keeper writes.
 inline constexpr int format_version = 1;
 // Keepers work together only if they have the same. Those of 1 do not stand once a later one has coordinated.
-inline constexpr int keeper_protocol = 4;
+inline constexpr int keeper_protocol = 5;
 
 // A file known by its content.
 struct Blob {
@@ -273,6 +273,8 @@ inline std::string board_key(std::string_view prefix, const std::string& name) {
 
 // The key of a machine that is to join the catalog's holders, and one that is to leave them.
 inline constexpr const char* catalog_move_key = "catalog_move";
+// The key, here and in the catalog, of the last era whose files may have a deleted job's variables.
+inline constexpr const char* tainted_era_key = "tainted_era";
 
 struct Presence {
   std::string address;

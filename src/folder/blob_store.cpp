@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "control/loop.hpp"
+#include "control/variables_file.hpp"
 #include "folder/config.hpp"
 
 namespace troth::keeper {
@@ -621,6 +622,15 @@ void BlobStore::drop_cached(const Blob& blob) {
   results_.erase(blob.hash);
 }
 
+void BlobStore::drop_cached_variables() {
+  for (const fs::path& path : list_folder(cache_)) {
+    std::unique_lock lock(mutex_);
+    if (without_variables_.contains(path.filename())) continue;
+    lock.unlock();
+    if (is_variables_file(path)) condemn(path);
+  }
+}
+
 void BlobStore::scrub(const std::set<std::string>& in_use) {
   caller_.prune();
   std::unique_lock lock(mutex_);
@@ -663,12 +673,16 @@ std::vector<BlobStore::Cached> BlobStore::idle_files() {
     const std::string hash = path.filename();
     std::error_code error;
     const std::uint64_t bytes = fs::file_size(path, error);
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (error || !is_hash(hash) || !in_use_ || in_use_->contains(hash)) continue;
     const Instant used = last_used_.try_emplace(hash, now()).first->second;
     const bool more_follow = uploads_ > 0 || now() < upload_ended_ + budget_.grace;
     if (more_follow && uploaded_.contains(hash) && now() < used + longest_upload) continue;
-    files.push_back({used, bytes, path});
+    const bool is_known = without_variables_.contains(hash);
+    lock.unlock();
+    files.push_back({used, bytes, path, !is_known && is_variables_file(path)});
+    lock.lock();
+    if (!files.back().has_variables && last_used_.contains(hash)) without_variables_.insert(hash);
   }
   std::ranges::sort(files, std::greater(), &Cached::used);
   return files;
@@ -679,6 +693,7 @@ void BlobStore::drop_if_idle_for(const Cached& file, Duration time) {
   const std::string hash = file.path.filename();
   if (now() - last_used_[hash] < time) return;
   last_used_.erase(hash);
+  without_variables_.erase(hash);
   uploaded_.erase(hash);
   results_.erase(hash);
   lock.unlock();
@@ -689,7 +704,8 @@ void BlobStore::trim_cache() {
   std::uint64_t total = 0;
   for (const Cached& file : idle_files()) {
     total += file.bytes;
-    drop_if_idle_for(file, total > budget_.bytes ? budget_.grace : Duration(24h));
+    const Duration usual = total > budget_.bytes ? budget_.grace : Duration(24h);
+    drop_if_idle_for(file, file.has_variables ? least_idle_time : usual);
   }
 }
 

@@ -1,6 +1,6 @@
 // A machine's programs, inputs and results, known by their content.
 //
-//   cache/HASH            may be dropped, and is not synced
+//   cache/HASH            may be dropped, and is not synced; a job's variables go as soon as they are idle
 //   kept/nodeN/JOB.HASH   one of the two copies that the catalog counts; synced, with its folder
 //
 // Invariants:
@@ -107,6 +107,7 @@ class BlobStore {
   [[nodiscard]] bool release(const std::set<std::string>& names, Stamp stamp,
                              const std::function<void(const std::set<std::string>&)>& then);
   void drop_cached(const Blob& blob);
+  void drop_cached_variables();
 
   // Counts the kept files that are newly in doubt, and deletes cached ones that are old and not `in_use`.
   void scrub(const std::set<std::string>& in_use);
@@ -147,6 +148,7 @@ class BlobStore {
     Instant used;
     std::uint64_t bytes;
     fs::path path;
+    bool has_variables;
   };
 
   void pass_on(Connection& client, const Blob& blob, const Arrival& arrival);
@@ -193,6 +195,7 @@ class BlobStore {
   std::map<fs::path, Instant> doubted_;          // kept files, and when to read each again
   std::set<fs::path> unsynced_;                  // kept files whose sync failed
   std::map<std::string, Instant> last_used_;
+  std::set<std::string> without_variables_;      // those of them that have been looked into
   std::optional<std::set<std::string>> in_use_;  // as of the last scrub
   Instant in_use_at_;
   Instant next_scrub_;              // of the kept files

@@ -175,6 +175,15 @@ void forget_owners(const fs::path& dir, const std::set<std::string>& names) {
   }
 }
 
+std::set<std::string> owned_names(const fs::path& dir) {
+  std::set<std::string> names;
+  for (const fs::path& file : read_folder(dir / owners_folder)) {
+    for (const auto& [hash, owner] : read_owners(dir, file.stem()))
+      names.insert(kept_name(file.stem(), {hash}));
+  }
+  return names;
+}
+
 void forget_unkept_owners(const fs::path& dir) {
   run_logged([&] {
     for (const fs::path& file : read_folder(dir / owners_folder)) {

@@ -35,6 +35,8 @@ void forget_owners(const fs::path& dir, const std::set<std::string>& names);
 // Drops what a keeper had noted, or half noted, of files that it died before keeping. Call it before any is
 // kept.
 void forget_unkept_owners(const fs::path& dir);
+// The kept names whose owner is noted.
+[[nodiscard]] std::set<std::string> owned_names(const fs::path& dir);
 
 // What a coordinator says of the kept files. A catalog may have gone back, so its silence proves nothing.
 struct Evidence {

@@ -14,6 +14,7 @@
 #include "base/limits.hpp"
 #include "base/linux.hpp"
 #include "folder/own_folder.hpp"
+#include "folder/spent_variables.hpp"
 #include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
@@ -92,7 +93,8 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
           [&machine](const std::vector<catalog::Record>& records, const Names& lost) {
             return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost, machine);
           },
-      .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); }};
+      .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); },
+      .tidy = forget_ended_jobs_values};
 }
 
 // A keeper that starts as a joiner drops --machines from its settings.
@@ -158,6 +160,7 @@ class Keeper {
     machine_.janitor.post([&] { swept.set_value(); });
     swept.get_future().wait();
     discard(machine_.work_dir());
+    run_logged([this] { drop_spent_variables(machine_.dir(), machine_.blobs); });
     if (founds_after_all_ && machine_.identity.id().empty()) restore_founding(machine_);
     if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.
@@ -244,6 +247,7 @@ class Keeper {
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
     // The file also tells `up` that the cluster has run, even if it stops before the next tick.
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
+    if (const Json* const era = tree_.find(tainted_era_key)) catalog_.end_era(*era);
     if (std::ranges::count(keys, catalog_move_key) == 0) return;
     const Json* const move = tree_.find(catalog_move_key);
     catalog_.suggest(move == nullptr ? catalog::Move() : catalog::Move{move->at(0), move->at(1)});

@@ -41,6 +41,11 @@ def cpu_seconds(pid: int) -> float:
     return time.clock_gettime(~pid << 3 | 2)  # Linux's number for that process's CPU clock
 
 
+def files_with(text: str, folder: pathlib.Path) -> list[pathlib.Path]:
+    found = subprocess.run(["grep", "-rlsF", text, folder], stdout=subprocess.PIPE, text=True).stdout
+    return sorted(map(pathlib.Path, found.splitlines()))
+
+
 def decay(file: pathlib.Path) -> None:
     """Changes the last byte as a disk would, leaving the file's size and time."""
     before = file.stat()

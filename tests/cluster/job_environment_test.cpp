@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "control/variables_file.hpp"
+
 namespace troth::keeper {
 namespace {
 

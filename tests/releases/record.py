@@ -33,6 +33,14 @@ class ReleaseCase(ClusterTest):
         self.dir = HOME / "cluster"
         self.release_file = HOME / "release"
 
+    def take_recorders_variables(self) -> None:
+        """A job keeps those that begin with TROTH_."""
+        self.environment = {name: value for name, value in self.environment.items() if not name.startswith("TROTH_")}
+        self.environment.update(TROTH_CHECKPOINT_MS="200", TROTH_TEST_ISOLATED="1")
+
+    def submit_talk(self, program: object, job: str, mebibytes: int) -> None:
+        self.troth("submit", "--id", job, "--env", f"TOKEN={TOKENS[job]}", "--", program, "talk", mebibytes)
+
     def leave_home(self) -> None:
         """A keeper writes there until it has died, so the folder is moved aside before it is deleted."""
         while self.processes():
@@ -47,9 +55,7 @@ class Recorder(ReleaseCase):
     def begin(self, program: pathlib.Path, machines: int) -> None:
         self.settle_at_home()
         self.program = shutil.copy(program, HOME / "program")
-        for name in ("TROTH_BIN", "TROTH_BUILD"):  # a job would keep them
-            self.environment.pop(name, None)
-        self.environment["TROTH_CHECKPOINT_MS"] = "200"
+        self.take_recorders_variables()
         (self.scratch / "attachment").write_bytes(ATTACHMENT)
         self.up(machines, "--memory", "1G")
 
@@ -65,7 +71,7 @@ class Recorder(ReleaseCase):
         for name in ("first", "second"):
             (self.scratch / name).write_text(f"{name} ")
         for job, mebibytes in (("talked", LARGE_MEBIBYTES), ("deleted", 0), ("talking", 1)):
-            self.troth("submit", "--id", job, "--env", f"TOKEN={TOKENS[job]}", "--", self.program, "talk", mebibytes)
+            self.submit_talk(self.program, job, mebibytes)
             self.troth("send", job, "first", "first")
             if job != "talking":
                 self.troth("send", job, "second", "second")

@@ -10,7 +10,7 @@ import ssl
 import tarfile
 import unittest
 
-from harness import eventually
+from harness import eventually, files_with
 from isolation import isolate
 from record import ATTACHMENT, HOME, LARGE_MEBIBYTES, TEXTS, TOKENS, ReleaseCase
 from site_etcd import SiteEtcd
@@ -174,6 +174,22 @@ class ReleasesTest(ReleaseCase):
             self.troth(command)
             self.assert_has_talked("talked", LARGE_MEBIBYTES)
             self.assert_has_talked("talking", 1)
+
+    def test_the_variables_that_180993d5_left_in_its_catalog_are_cleared(self) -> None:
+        def is_in_catalog(job: str) -> bool:
+            return any(files_with(TOKENS[job], folder) for folder in self.dir.glob("machines/*/catalog"))
+
+        self.unpack(HERE / "180993d5/later.tar.xz")
+        self.assertTrue(all(map(is_in_catalog, TOKENS)))
+        self.troth("up", "--restored")
+        eventually("only the held job's are left", lambda: list(filter(is_in_catalog, TOKENS)) == ["talking"])
+        program = shutil.copy(next(self.dir.glob("machines/*/kept/*/groups.*")), HOME / "program")
+        self.take_recorders_variables()
+        self.submit_talk(program, "talked", LARGE_MEBIBYTES)  # which is still the same job
+        self.troth("cancel", "talking")
+        self.troth("delete", "talking")
+        eventually("no file has them", lambda: not files_with(TOKENS["talking"], self.dir))
+        self.assert_has_talked("talked", LARGE_MEBIBYTES)
 
     def test_a_backup_of_an_earlier_release_is_asked_what_it_is(self) -> None:
         self.unpack(HERE / "0.1.0/2.tar.xz")

@@ -16,6 +16,8 @@
 #include "cli/output.hpp"
 #include "cli/trace/trace.hpp"
 #include "control/unfinished_files.hpp"
+#include "control/variables_file.hpp"
+#include "folder/blob_store.hpp"
 
 namespace troth::cli {
 
@@ -71,6 +73,25 @@ void give_up(Client& client, const std::string& id) {
   try_to([&] { client.connection().call("cancel", {{"job", id}}); });
 }
 
+// Those of a job that has ended are soon released, which a cluster that stopped at once would never do.
+void await_release_of_variables(Client& client, keeper::Submission job) {
+  using namespace std::chrono_literals;
+  keeper::withdraw_variables(job);
+  const Json question{{"names", Names{keeper::kept_name(job.id, job.inputs.at(keeper::variables_input))}}};
+  try_to([&] {
+    const Json machines = client.try_call("status", {{"jobs", false}}, 2s).at("machines");
+    for (const Instant deadline = keeper::now() + 10s; keeper::now() < deadline;
+         std::this_thread::sleep_for(50ms)) {
+      std::atomic<bool> is_kept = false;
+      client.for_each_machine(machines, [&](const std::string&, keeper::Connection& machine) {
+        if (!machine.call("sound_among", question).at("names").empty()) is_kept = true;
+      });
+      if (!is_kept) return;
+    }
+    remark("troth: the job's variables stay in {} until that cluster next runs\n", client.dir().string());
+  });
+}
+
 // A cluster of this host or of --hosts.
 class OwnCluster {
  public:
@@ -110,6 +131,7 @@ class OwnCluster {
       Json job = await_delivery(
           client, id, out, [&] { losses.look(lost_machines()); },
           [this] { return hosts_ && hosts_->awaits_silent_host(); });
+      if (!is_temporary_) await_release_of_variables(client, parcel.submission);
       if (checkpoints_) check_interrupt();         // which would keep the result from being delivered
       if (lacked_standard_input(job)) return job;  // and another follows
       if (checkpoints_) checkpoints_->note_ended(job.at("state"));
@@ -120,6 +142,7 @@ class OwnCluster {
     } catch (const Interrupted&) {
       forget_interrupt();
       checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir())) : give_up(client, id);
+      if (!is_temporary_) await_release_of_variables(client, parcel.submission);
       if (!output) try_to([&] { print_logs(client, id, stderr); });
       throw;
     }

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "control/checks.hpp"
-#include "control/job_environment.hpp"
+#include "control/variables_file.hpp"
 #include "folder/job_inputs.hpp"
 #include "folder/leftovers.hpp"
 #include "keeper/coordinator/job_page.hpp"
@@ -50,6 +50,7 @@ Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& recor
   for (const catalog::Record& record : records) {
     if (record.key == members_key) stored.members = Json::parse(record.value);
     if (record.key == deletions_key) stored.deleted = Json::parse(record.value);
+    if (record.key == tainted_era_key) stored.tainted_era = Json::parse(record.value);
   }
   for (const JobRecord& job : stored.jobs) stored.submission_bytes += to_text(job.submission).size();
   return stored;
@@ -133,6 +134,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
       on_deposed_(std::move(on_deposed)) {
   Json board = roster_.board();
   board[catalog_key] = catalog.news();  // those who join before the first tick may never get another board
+  if (stored.tainted_era > 0) board[tainted_era_key] = stored.tainted_era;
   for (const std::string& key : stored.stray_keys) ledger_.write(key, std::nullopt, [] {});
   const auto is_unnamed = [](const JobRecord& record) { return record.life.empty(); };
   if (deleted_.upgrade.empty() && std::ranges::any_of(stored.jobs, is_unnamed)) {
@@ -631,6 +633,11 @@ void Coordinator::remove(Job& job, const Reply& reply) {
   if (const std::string objection = objection_to_deleting(id); !objection.empty())
     return reply_if_current(refusal(objection), reply);
   if (!job.begin_deletion()) return;
+  if (has_values(job.record().submission)) {
+    const Json era = leadership_.catalog.health().era;
+    ledger_.write(tainted_era_key, to_text(era),
+                  [this, era] { leadership_.tree.publish(tainted_era_key, era); });
+  }
   record_deletion(id, job.record().life, job.record().result.hash);
   erase_job(ledger_, job.record(), [this, id, reply] {
     erase(id);

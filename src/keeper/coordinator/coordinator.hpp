@@ -19,6 +19,7 @@ class Coordinator {
     Json members;
     std::size_t submission_bytes = 0;
     Deletions deleted;
+    std::uint64_t tainted_era = 0;
   };
   [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
   // Sums up what clients may have been told: which jobs there are, and which have ended or been deleted.

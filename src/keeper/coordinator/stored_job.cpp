@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "control/variables_file.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -26,6 +28,14 @@ void leave_out_defaults(Json& fields) {
   for (const auto& [key, value] : defaults.items()) {
     if (key != "format" && fields.at(key) == value) fields.erase(key);
   }
+}
+
+std::string text_of(JobRecord record, std::size_t pieces) {
+  if (pieces > 0) record.submission = {.id = record.submission.id};
+  Json fields = record;
+  if (has_ended(record.state)) leave_out_defaults(fields);
+  if (pieces > 0) fields["pieces"] = pieces;
+  return to_text(fields);
 }
 
 }  // namespace
@@ -86,11 +96,27 @@ void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then) {
   const std::size_t pieces = is_new ? count_pieces(text) : record.stored_pieces.value_or(count_pieces(text));
   for (std::size_t index = 0; is_new && index < pieces; ++index)
     ledger.write(piece_key(record.life, index), text.substr(index * piece_bytes, piece_bytes), [] {});
-  if (pieces > 0) record.submission = {.id = record.submission.id};
-  Json fields = record;
-  if (has_ended(record.state)) leave_out_defaults(fields);
-  if (pieces > 0) fields["pieces"] = pieces;
-  ledger.write(board_key(job_prefix, record.submission.id), to_text(fields), std::move(then));
+  const std::string key = board_key(job_prefix, record.submission.id);
+  ledger.write(key, text_of(std::move(record), pieces), std::move(then));
+}
+
+std::vector<catalog::Write> forget_ended_jobs_values(const std::vector<catalog::Record>& records) {
+  std::vector<catalog::Write> writes;
+  StoredJobs stored = read_jobs(records);
+  for (JobRecord& job : stored.jobs) {
+    if (!has_ended(job.state) || !has_values(job.submission)) continue;
+    forget_values(job.submission);
+    // A coordinator may outlast the era, so their number stays.
+    const std::size_t pieces = job.stored_pieces.value_or(0);
+    const std::string text = to_text(job.submission);
+    for (std::size_t index = 0; index < pieces; ++index) {
+      const std::size_t first = text.size() * index / pieces;
+      writes.push_back(
+          {piece_key(job.life, index), text.substr(first, text.size() * (index + 1) / pieces - first)});
+    }
+    writes.push_back({board_key(job_prefix, job.submission.id), text_of(job, pieces)});
+  }
+  return writes;
 }
 
 void erase_job(Ledger& ledger, const JobRecord& record, Action then) {

@@ -446,7 +446,7 @@ void Attempt::on_exit(Domain& domain, int status) {
               killed ? signalled : ""});
   } else {
     const std::string& program = order_.submission.command.front();
-    const std::string advice = advice_on_variables(order_.submission.environment, own_environment());
+    const std::string advice = advice_on_variables(prepared_->environment, own_environment());
     complain(
         {Trouble::no_start,
          output.empty()

@@ -6,8 +6,8 @@
 
 #include <thread>
 
-#include "control/job_environment.hpp"
 #include "control/process.hpp"
+#include "control/variables_file.hpp"
 #include "folder/log_folder.hpp"
 #include "folder/result_file.hpp"
 
@@ -114,6 +114,7 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     prepared.obtained.try_emplace(blob.hash, fingerprint(path).value_or(Fingerprint{}));
     return path;
   };
+  prepared.environment = submission.environment;
   attempt_step(prepared, [&] {
     const fs::path program = obtain(submission.program);
     fs::permissions(program, fs::perms::owner_all);  // which a backup may not have kept
@@ -122,7 +123,10 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     fs::create_symlink(program, prepared.program);
     const auto placed = std::make_shared<PlacedInputs>(machine, suppliers.whereabouts);
     for (const auto& [name, blob] : submission.inputs) {
-      if (submission.shared_inputs.contains(name)) {
+      if (name == variables_input) {
+        prepared.environment = read_variables(obtain(blob), blob);
+        prepared.obtained.erase(blob.hash);  // the nodes never open it
+      } else if (submission.shared_inputs.contains(name)) {
         placed->add_shared(name, origin_of(submission, name), Json::parse(read_whole_file(obtain(blob))));
       } else if (name != launch::standard_input && suppliers.whereabouts.holders.contains(blob.hash)) {
         placed->add_own(name, job_of(submission.id), blob);
@@ -233,7 +237,7 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
 
   Spawn request{.program = prepared_->program,
                 .arguments = submission_.command,
-                .environment = environment_for_node(submission_.environment, own_environment()),
+                .environment = environment_for_node(prepared_->environment, own_environment()),
                 .directory = prepared_->folder / "scratch",
                 .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()},
                 .signaller = prepared_->input.new_trigger()};

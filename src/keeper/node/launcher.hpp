@@ -10,6 +10,7 @@ namespace troth::keeper {
 struct Prepared {
   fs::path folder;  // scratch space for the attempt
   fs::path program;
+  std::map<std::string, std::string> environment;  // as it was recorded
   std::map<std::string, std::string> inputs;
   std::map<std::string, launch::InputChecksums> input_checksums;
   std::map<std::string, Fingerprint> obtained;  // by hash: the very files that the nodes are given

@@ -1,0 +1,30 @@
+// A job's variables may hold secrets, and etcd's logs cannot be scrubbed. So they travel in a file, as one of
+// the job's inputs, and the catalog has only its digest. See journal/variables-as-an-input.md.
+#pragma once
+
+#include "control/files.hpp"
+#include "control/job_environment.hpp"
+
+namespace troth::keeper {
+
+// That input's name, which no file can have.
+inline constexpr const char* variables_input = "/proc/self/environ/";
+
+// Whether the submission itself has them, as an earlier release's does.
+[[nodiscard]] bool has_values(const Submission& submission);
+
+// Puts the file's digest in their place, and returns its content. Only keeper_names_variable stays.
+std::string withdraw_variables(Submission& submission);
+
+// Throws if the file is not `blob`.
+[[nodiscard]] Environment read_variables(const fs::path& file, const Blob& blob);
+
+[[nodiscard]] bool is_variables_file(const fs::path& file);
+
+// Whether a client that offers a job's id again means the same job. Either may have its values.
+[[nodiscard]] bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers);
+
+// Leaves of an ended job's variables only what is_same_job() needs.
+void forget_values(Submission& ended);
+
+}  // namespace troth::keeper
