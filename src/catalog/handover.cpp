@@ -260,7 +260,12 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   for (const Holder& returned : plan.staying) next.forgotten.erase(returned.machine);
   std::ranges::copy(offers_in(joining), std::back_inserter(next.holders));
   if (!plan.splits_from.empty()) {
-    Split split{next.token, plan.splits_from, {}, plan.old.era, plan.old.revision};
+    // A copy keeps its name, with which its id begins.
+    Split split{plan.splits_from.substr(0, plan.splits_from.find('.') + 1) + next.token,
+                plan.splits_from,
+                {},
+                plan.old.era,
+                plan.old.revision};
     std::ranges::copy_if(plan.lost, std::back_inserter(split.left),
                          [&](const std::string& machine) { return next.find(machine) == nullptr; });
     next.splits.push_back(std::move(split));

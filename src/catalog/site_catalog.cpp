@@ -250,6 +250,7 @@ bool SiteCatalog::is_fit(Instant deadline) {
   if (!objection.empty()) std::this_thread::sleep_until(std::min(deadline, now() + unfit_pause));
   if (!progress || !objection.empty()) return false;
   if (!progress->empty()) raise(progress->front());
+  save();
   return fit_ = true;
 }
 
@@ -268,13 +269,17 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   Transaction marked = transaction;
   marked.writes.push_back({own.key(), ""});
   const Outcome outcome = checked_.write(marked, deadline);
-  if (outcome.status == Status::ok) {
+  // Its writer repeats one whose outcome is unknown, or reads that it has landed, and then confirms it.
+  if (outcome.status == Status::ok || outcome.status == Status::unknown) {
     if (const std::scoped_lock lock(vouching_mutex_); canvass_) vouched_.apply(transaction.writes);
+    may_have_landed_ = outcome.status == Status::unknown;
+  }
+  if (outcome.status == Status::ok) {
     own.version = outcome.version;
     raise(own);
     save();
-  } else if (outcome.status != Status::conflict) {
-    fit_ = false;
+  } else if (outcome.status != Status::conflict || may_have_landed_) {
+    fit_ = false;  // so the next call reads the mark that it may have left
   }
   return outcome;
 }

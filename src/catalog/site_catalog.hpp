@@ -74,6 +74,7 @@ class SiteCatalog final : public Backend {
   EtcdStore checked_;
   std::atomic<bool> fit_ = false;
   std::atomic<bool> version_known_ = false;
+  std::atomic<bool> may_have_landed_ = false;  // a write since the last that is known to have
 
   std::mutex vouching_mutex_;  // taken before the others
   Table vouched_;

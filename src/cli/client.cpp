@@ -9,6 +9,7 @@
 #include <csignal>
 #include <set>
 
+#include "cli/launch/remote_cluster.hpp"
 #include "cli/sides.hpp"
 #include "folder/own_folder.hpp"
 
@@ -232,6 +233,12 @@ void Client::pass_over_silent_keepers(keeper::Timeout timeout) {
 std::optional<Json> Client::refuse_if_copy() {
   std::vector<fs::path> folders = keeper_folders(dir_);
   std::ranges::copy(keeper::list_folder(dir_ / hosts_folder), std::back_inserter(folders));
+  if (folders.empty() && is_copied_launcher(dir_)) {
+    throw MayBeCopy(fmt::format(
+        "{0} is a copy of the folder of a cluster that is running. To reach that cluster, give its own "
+        "folder, or add --connect {1}. To have the copy take its place, run troth up --dir {0} --restored",
+        dir_.string(), dialled_));
+  }
   const auto is_in_use = [](const fs::path& folder) {
     return keeper::running_keeper(folder) || keeper::is_locked_elsewhere(folder);
   };

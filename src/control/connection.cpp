@@ -417,7 +417,7 @@ Json Connection::reply() {
 
 Json Connection::call(const std::string& type, Json request, std::string_view attachment) {
   request["type"] = type;
-  request["format"] = format_version;
+  request["format"] = format_of_request(type);
   request["cluster"] = tls_.cluster();
   send(std::move(request), attachment);
   return reply();

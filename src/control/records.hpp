@@ -32,6 +32,12 @@ inline constexpr int format_version = 1;
 // Keepers work together only if they have the same. Those of 1 do not stand once a later one has coordinated.
 inline constexpr int keeper_protocol = 5;
 
+// A keeper refuses a request of any other format. One of another release would ignore part of a job, or its
+// client part of a result. But any release may look at a cluster, and stop it.
+inline int format_of_request(std::string_view type) {
+  return type == "submit" || type == "wait" ? keeper_protocol : format_version;
+}
+
 // A file known by its content.
 struct Blob {
   std::string hash;

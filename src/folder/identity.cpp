@@ -40,9 +40,9 @@ void ClusterIdentity::catch_up(const std::string& id) {
 
 void ClusterIdentity::draw() {
   const std::lock_guard lock(mutex_);
-  // With no --join, no other machine's command names this one, and so no Recall can come.
-  const bool has_listened =
-      config_.join.empty() || std::chrono::steady_clock::now() > began_ + listening_time;
+  // On a port that the kernel chose, no Recall can find it.
+  const bool may_be_called = !config_.join.empty() || !config_.listen.empty() || config_.ports.first != 0;
+  const bool has_listened = !may_be_called || std::chrono::steady_clock::now() > began_ + listening_time;
   if (has_listened && founding_ && config_.cluster == not_yet_joined)
     take(security::random_hex(8), config_.founding_machines);
 }

@@ -107,8 +107,10 @@ Home home_of(const fs::path& dir) {
 }
 
 bool is_copied(const fs::path& dir, const Config& config) {
-  const Home& then = config.home;
-  if (then.inode == 0) return shows_copying(dir, config);
+  return config.home.inode == 0 ? shows_copying(dir, config) : is_another_than(dir, config.home);
+}
+
+bool is_another_than(const fs::path& dir, const Home& then) {
   const Home now = home_of(dir);
   // Inodes are reused, and some file systems number them anew at each mount.
   return then.born != 0 && now.born != 0 ? then.born != now.born : then.inode != now.inode;

@@ -11,6 +11,7 @@ namespace troth::keeper {
 // Whether `config`, which is in `dir`, was saved in another folder. So it is taken to be if an earlier
 // version has left no proof of the contrary. Requires: this process does not hold the lock.
 [[nodiscard]] bool is_copied(const fs::path& dir, const Config& config);
+[[nodiscard]] bool is_another_than(const fs::path& dir, const Home& then);
 // Asks the user what it is.
 [[noreturn]] void refuse_copied(const std::string& dir);
 

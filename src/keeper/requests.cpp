@@ -87,7 +87,7 @@ Json Requests::overview(const Json& request) {
 }
 
 bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json& request) {
-  if (request.value("format", 0) != format_version)
+  if (request.value("format", 0) != format_of_request(request.value("type", "")))
     throw Refusal("this keeper is of another version of Troth");
   const std::string type = request.at("type");
   const std::string cluster = request.value("cluster", "");

@@ -49,7 +49,7 @@ class BadInputTest(ClusterTest):
         request = {"type": "attach", "format": 1, "name": "new", "address": "a:1", "boot": "b", "term": 0}
         for yields, expected in ((True, "reserved"), (False, "attached")):
             with self.dial() as connection, connection.makefile("rb") as stream:
-                body = json.dumps({**request, "protocol": 4, "version": {}, "yields": yields}).encode()
+                body = json.dumps({**request, "protocol": 5, "version": {}, "yields": yields}).encode()
                 connection.sendall(struct.pack(">I", len(body)) + body)
                 self.assertEqual(set(read_frame(stream)), {"boot", expected})
 
@@ -62,7 +62,9 @@ class BadInputTest(ClusterTest):
             b'{"type":' + b"[" * 100_000 + b"]" * 100_000 + b"}": "nested too deeply",
             b'{"type": "status", "format": 99}': "version",
             b'{"type": "dance", "format": 1}': "not a request",
-            b'{"type": "submit", "format": 1}': "submission",
+            b'{"type": "submit", "format": 5}': "submission",
+            b'{"type": "submit", "format": 1}': "version",
+            b'{"type": "wait", "format": 1, "job": "a"}': "version",
             b'{"type": "fetch", "format": 1, "blob": {"hash": "../keeper.json"}}': "plain file name",
         }
         frames = {struct.pack(">I", len(body)) + body: words for body, words in bodies.items()}

@@ -32,7 +32,7 @@ class QueueTest(ClusterTest):
             with link, link.makefile("rb") as stream:
                 for name in share:
                     submission = {"id": name, "command": command, "program": program, "machines": 1}
-                    body = json.dumps({"type": "submit", "format": 1, "submission": submission}).encode()
+                    body = json.dumps({"type": "submit", "format": 5, "submission": submission}).encode()
                     reply = {}
                     while reply.get("state") in (None, "submitting"):
                         if "working" not in reply:

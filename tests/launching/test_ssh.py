@@ -276,6 +276,17 @@ class SshTest(SshLab):
         self.assert_refused("not a new copy", "up", "--dir", shutil.copytree(self.dir, self.scratch / "copy"), "--copy")
         self.troth("up")
 
+    def test_commands_in_a_copy_of_the_launchers_folder_leave_the_original_alone(self) -> None:
+        self.troth("up", *self.options, "--disk", self.scratch / "disk")
+        job = self.submit()
+        self.wait(job)
+        copy = shutil.copytree(self.dir, self.scratch / "copy")
+        self.assert_refused("is a copy", "delete", "--dir", copy, "--all")
+        self.assert_refused("is a copy", "down", "--dir", copy)
+        self.assertEqual(self.troth("result", job), "hello\n")
+        self.succeed("up", "--dir", copy, "--restored")
+        self.assertEqual(self.succeed("result", "--dir", copy, job), "hello\n")
+
     def test_hosts_may_each_have_a_disk_of_their_own_at_one_path(self) -> None:
         options = self.as_separate_hosts()
         disk, remote = self.scratch / "disk", self.scratch / "troth"

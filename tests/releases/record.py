@@ -34,8 +34,8 @@ class ReleaseCase(ClusterTest):
         self.release_file = HOME / "release"
 
     def take_recorders_variables(self) -> None:
-        """A job keeps those that begin with TROTH_."""
-        self.environment = {name: value for name, value in self.environment.items() if not name.startswith("TROTH_")}
+        """A job keeps some of its submitter's."""
+        self.environment = {name: self.environment[name] for name in ("PATH", "TMPDIR")}
         self.environment.update(TROTH_CHECKPOINT_MS="200", TROTH_TEST_ISOLATED="1")
 
     def submit_talk(self, program: object, job: str, mebibytes: int) -> None:

@@ -10,6 +10,7 @@
 #include "cli/launch/lost_machines.hpp"
 #include "cli/paths.hpp"
 #include "cli/sides.hpp"
+#include "folder/own_folder.hpp"
 #include "folder/shared_disk.hpp"
 
 namespace troth::cli {
@@ -26,8 +27,9 @@ struct Plan {
   SshOptions ssh;
   std::string disk;
   Json settings = Json::object();
+  keeper::Home home;  // of the launcher's folder; earlier releases noted none
 };
-TROTH_JSON(Plan, format, hosts, ssh, disk, settings)
+TROTH_JSON(Plan, format, hosts, ssh, disk, settings, home)
 
 Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (options.machines > 0 || !keeper_folders(dir).empty()) {
@@ -201,6 +203,11 @@ Names hosts_of(const fs::path& dir) {
   return names;
 }
 
+bool is_copied_launcher(const fs::path& dir) {
+  const Plan plan = keeper::load_versioned(dir / hosts_file).value_or(Plan{});
+  return plan.home.inode != 0 && keeper::is_another_than(dir, plan.home);
+}
+
 void drop_host(const fs::path& dir, const std::string& name) {
   const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
   if (!saved) return;
@@ -252,6 +259,7 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) : dir_(fu
   settle_cluster_origin(dir, options.origin, launch.folders());
   std::erase_if(plan.hosts,
                 [&](const HostEntry& host) { return std::ranges::count(launch.retired(), host.name) > 0; });
+  if (plan.home.inode == 0 || options.origin != Origin::untold) plan.home = keeper::home_of(dir);
   const auto save_plan = [&] { replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n"); };
   // A cluster that has run before stays up whatever follows, since it may be waiting for `troth forget`.
   if (founded) save_plan();

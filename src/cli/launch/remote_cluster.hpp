@@ -18,6 +18,9 @@ namespace troth::cli {
 // The hosts that `up` starts from that folder.
 [[nodiscard]] Names hosts_of(const fs::path& dir);
 
+// Whether it is a copy of the folder from which hosts were started.
+[[nodiscard]] bool is_copied_launcher(const fs::path& dir);
+
 // Has a later `up` of the folder leave this host out.
 void drop_host(const fs::path& dir, const std::string& name);
 // If forgetting those hosts has split the cluster, has the client's folder lead only to the new one.

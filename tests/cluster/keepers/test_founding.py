@@ -119,6 +119,23 @@ class RecallTest(KeeperCase):
         self.troth("forget", "m0")
         self.assert_rejoins(job)
 
+    def test_a_founder_that_began_alone_rejoins_with_its_first_command(self) -> None:
+        self.succeed("credentials", self.dir / "credentials")
+        own = ("--dir", self.folder("m0"), "--credentials", self.dir / "credentials", "--name", "m0")
+        first_command = ("keeper", *own, "--listen", FIRST, "--machines", 1, "--workers", 1, "--detach")
+        self.succeed(*first_command)
+        for index in (1, 2):
+            self.keeper(index, machines=1)
+        self.troth("ready", "--machines", 3)
+        job = self.submit()
+        self.wait(job)
+        self.kill_machines("m0")
+        shutil.rmtree(self.folder("m0"))
+        eventually("it is missed", lambda: self.machine("m0")["state"] == "down")
+        self.succeed(*first_command)
+        self.succeed("ready", "--dir", self.folder("m0"), "--machines", 3, "--timeout", 40)
+        self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
+
     def test_the_founder_rejoins_although_the_others_now_join_each_other(self) -> None:
         job = self.lose_the_founder()
         eventually("it is replaced", lambda: sorted(self.status()["catalog"]["holders"]) == ["m1", "m2", "m3"])

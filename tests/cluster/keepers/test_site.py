@@ -58,6 +58,26 @@ class GoneBackTest(SiteCase):
         self.troth("up")
         self.assertEqual([(job["id"], job["result"]) for job in self.status()["jobs"]], [(job, "kept") for job in jobs])
 
+    def test_a_write_whose_answer_came_too_late_is_not_undone_by_a_write_back(self) -> None:
+        self.up(2, *self.site.options)
+        self.submit_held(options=("--no-checkpoints",))
+        job = self.submit("--say", "x" * 20000)
+        # The etcd falls silent, for longer than a try at a write, as that job's long record next reaches it.
+        rules = "tcp dport 7100 meta length > 15000 limit rate 1/hour burst 1 packets add @s { ip daddr }; "
+        rules += "tcp sport 7100 ip saddr @s drop;"
+        table = "set s { type ipv4_addr; timeout 3s; }; chain c { type filter hook input priority 0; %s };" % rules
+        subprocess.run(["nft", "table ip late { %s }" % table], check=True)
+        self.troth("cancel", job)
+        subprocess.run(["nft", "delete table ip late"], check=True)
+        self.site.back_up("snapshot")
+        later = self.submit()
+        self.site.restart("snapshot")
+        self.release()
+        self.wait(later)
+        self.troth("down")
+        self.troth("up")
+        self.wait(job, "cancelled")
+
     def test_otherwise_a_snapshot_is_used_only_at_the_operators_word(self) -> None:
         self.up(3, *self.site.options)
         old = self.finish("old")

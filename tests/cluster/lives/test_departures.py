@@ -51,7 +51,7 @@ class DepartureTest(CallerCase):
         attach = {**hello, "type": "attach", "term": 0, "version": {}}
         self.assertIn("another version", self.call(self.coordinator(), attach).get("expelled", ""))
         # Such a keeper does not stand unless the coordinator's record is of format 1.
-        self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":4,"generation"')
+        self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":5,"generation"')
 
     def test_a_keeper_does_not_follow_an_earlier_version_that_is_elected_after_the_greeting(self) -> None:
         self.up()

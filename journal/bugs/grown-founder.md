@@ -1,0 +1,8 @@
+# A wiped founder of one machine founded a second cluster
+
+- **Found by** a model testing the operator's tools.
+- **Showed as** jobs that were done on one disk, and earlier jobs that were unknown at the first address, while the cluster's other machines were up.
+- **Cause.** A keeper with `--machines 1` and no `--join` drew a new id at once, on the belief that no other machine could know its address. Those that had joined it did.
+- **Fix.** It listens for its cluster's call whenever it has `--listen`, `--ports` or `--join`.
+- **Test.** `test_a_founder_that_began_alone_rejoins_with_its_first_command` in tests/cluster/keepers/test_founding.py.
+- **Cost.** Such a keeper's first start takes 2 s more.
