@@ -8,3 +8,5 @@
 - **Cost.** One more upload and two more synced files for each job. `run --dir` ends up to a release's period later. Keepers speak protocol 5, so an upgrade needs `down` and `up`.
 - **What failed.** The first version cut a long record into new pieces when it took the values out. A coordinator that outlasted the era would then have written the pieces again, one by one,
   and a crash between two would have left a record that no coordinator could read. Their number now stays.
+- **Tests that changed.** Four took a job's program for its only file, and one's proxy could not pass on an upload. `test_jobs_leave_the_catalog_some_inodes` relied on a job that needed no new file.
+  It now submits that job before the disk fills, and also checks that a later one is refused. So a cluster without two disks that have room now accepts no job, where it used to accept one that it could not finish.

@@ -99,9 +99,12 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
     }
   }
   // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
-  // One with no --join at all, where a forgotten machine was, means to found a new cluster.
-  if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd() &&
-      !(machine_.config.join.empty() && request.value("forgotten", false)))
+  // One with no --join at all means to found a new cluster where a forgotten machine was, or alone in
+  // another's place.
+  const bool founds_anew = machine_.config.join.empty() &&
+                           (request.value("forgotten", false) ||
+                            (machine_.config.founding_machines == 1 && !request.value("missed", false)));
+  if (type == "hello" && !machine_.joins_others() && !machine_.uses_site_etcd() && !founds_anew)
     machine_.identity.adopt(cluster);
   if (type == "hello" && cluster.empty() && request.at("boot") != machine_.self.boot)
     machine_.identity.draw();

@@ -5,7 +5,7 @@ import pathlib
 import shutil
 import signal
 
-from harness import BIN, ClusterTest, eventually
+from harness import BIN, SCRIPTED_NODE, ClusterTest, eventually
 
 LATE_READER = BIN.parent / "tests/late_reader"
 
@@ -45,7 +45,7 @@ class DamageTest(ClusterTest):
         self.up(3)
         self.assertEqual(self.wait(self.submit())["result"], "hello")
         for machine in ("m0", "m1"):
-            self.assertTrue(decay(next(self.folder(machine).glob("cache/*")), b'"hello"', b'"hellp"'))
+            self.assertTrue(decay(self.cached(machine, SCRIPTED_NODE.stat().st_size), b'"hello"', b'"hellp"'))
         self.assertEqual(self.wait(self.submit())["result"], "hello")
 
     def test_nothing_counts_from_an_attempt_whose_program_decayed_as_it_ran(self) -> None:

@@ -59,7 +59,8 @@ class QueueTest(ClusterTest):
             nonlocal most_threads
             for each in survivors:
                 most_threads = max(most_threads, len(os.listdir(f"/proc/{each['keeper_pid']}/task")))
-            return all(len(list(self.folder(each["name"]).glob("kept/*/*"))) == JOBS + 1 for each in survivors)
+            # Only the blocker has variables beside its program.
+            return all(len(list(self.folder(each["name"]).glob("kept/*/*"))) == JOBS + 2 for each in survivors)
 
         self.kill_machines(before["coordinator"])
         eventually("every job has two copies again", all_have_two_live_copies)

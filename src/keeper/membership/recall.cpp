@@ -20,12 +20,13 @@ void Recall::tick(const std::set<std::string>& founders, const NamedAddresses& d
   if (!machine_.uses_site_etcd()) call_next_absent(dropped);
 }
 
-void Recall::say_hello(Connection& keeper, bool forgotten) const {
+void Recall::say_hello(Connection& keeper, bool forgotten, bool missed) const {
   const Member& self = machine_.self;
   keeper.call("hello", {{"name", self.name},
                         {"boot", self.boot},
                         {"contact", catalog_.contact()},
                         {"forgotten", forgotten},
+                        {"missed", missed},
                         {"protocol", keeper_protocol}});
 }
 
@@ -58,7 +59,7 @@ void Recall::call_next_absent(const NamedAddresses& dropped) {
       std::this_thread::sleep_for(straying_patience);
       if (!is_astray(name, address)) return;
       Connection keeper(machine_.tls, address, 1s);
-      say_hello(keeper, false);
+      say_hello(keeper, false, true);
     } catch (const NetworkError& error) {
       if (error.cause() == NetworkError::Cause::stranger) pause = 10s;  // it logs each call
     }
@@ -79,7 +80,9 @@ void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
       forgotten = states.empty();
       if (forgotten ? !even_if_forgotten : !states.contains("down")) return;
       Connection keeper(machine_.tls, address, 1s);
-      say_hello(keeper, forgotten);
+      const std::string name = keeper.call("ping").at("name");
+      const bool is_missed = machine_.loop.ask([&] { return tree_.presence_of(name).address == address; });
+      say_hello(keeper, forgotten, is_missed);
     } catch (const NetworkError& error) {
       // Another cluster has the address now, and logs each call.
       if (forgotten && error.cause() == NetworkError::Cause::stranger) pause = 1min;

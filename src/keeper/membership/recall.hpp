@@ -25,7 +25,8 @@ class Recall {
   void call_next_absent(const NamedAddresses& dropped);
   // These block.
   [[nodiscard]] bool is_astray(const std::string& name, const std::string& address) const;
-  void say_hello(Connection& keeper, bool forgotten) const;
+  // It is `missed` if the cluster has a machine of its name at its address.
+  void say_hello(Connection& keeper, bool forgotten, bool missed) const;
 
   Machine& machine_;
   Tree& tree_;

@@ -36,9 +36,11 @@ class FullDiskTest(ErrandTest):
         self.up_on_small_disk("size=600m,nr_inodes=200")
         first = self.submit()
         self.wait(first)
+        self.await_checkpoint(job := self.submit_held())
         for number in range(os.statvfs(self.folder("m0")).f_favail - 40):
             (self.folder("m0") / f"clutter-{number}").touch()
-        job = self.submit()
+        self.assert_refused("no inodes to spare", "submit", "--dir", self.dir, "--timeout", 5, *self.scripted())
+        self.release()
         eventually("m0 refuses", lambda: "no inodes to spare" in str(self.job(job)))
         self.troth("delete", first)
         for clutter in self.folder("m0").glob("clutter-*"):

@@ -77,9 +77,10 @@ class LateHoldersTest(RoomCase):
         for name in ("m1", "m2"):
             self.leave_room(name, 200 << 20)
         # Which machines have the program is a matter of chance, and it must outlast the result's.
-        program = next(file for file in self.dir.glob(f"machines/*/kept/*/{self.late}.*") if file.name != copy.name)
+        inputs = [file for file in self.dir.glob(f"machines/*/kept/*/{self.late}.*") if file.name != copy.name]
         (self.folder("m1") / "kept/node0").mkdir(parents=True, exist_ok=True)
-        (self.folder("m1") / "kept/node0" / program.name).write_bytes(program.read_bytes())
+        for file in inputs:
+            (self.folder("m1") / "kept/node0" / file.name).write_bytes(file.read_bytes())
         self.given = set(self.attempt("result", "--dir", self.dir, self.late)[1][:1])
         return copy
 

@@ -49,9 +49,11 @@ class CallerCase(NightlyCase):
         host, port = address.split(":")
         link = self.context(ssl.PROTOCOL_TLS_CLIENT).wrap_socket(socket.create_connection((host, int(port))))
         with link, link.makefile("rb") as stream:
-            link.sendall(frame(request))
-            while "working" in (reply := read_frame(stream)):
-                pass
+            upload = [bytes.fromhex(request["content"])] if "content" in request else []
+            for message in (frame(request), *upload):
+                link.sendall(message)
+                while "working" in (reply := read_frame(stream)):
+                    pass
             return reply
 
 
@@ -66,6 +68,9 @@ class RequestTest(CallerCase):
             with link, link.makefile("rb") as stream, contextlib.suppress(OSError):
                 while stream.peek(1):
                     requests.append(read_frame(stream))
+                    if requests[-1]["type"] == "put":
+                        link.sendall(frame({}))
+                        requests[-1]["content"] = stream.read(requests[-1]["blob"]["bytes"]).hex()
                     link.sendall(frame(edit(self.call(coordinator, requests[-1]))))
 
         with socket.create_server(("127.0.0.1", 0)) as listener:

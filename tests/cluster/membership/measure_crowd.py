@@ -130,14 +130,15 @@ async def measure(cluster: ClusterTest, count: int) -> None:
         tasks += map(asyncio.create_task, (played.beat(), played.listen(link[0])))
     await asyncio.sleep(2)
     print("coordinator", coordinator["keeper_pid"], flush=True)
-    program = next(cluster.folder(status["coordinator"]).glob("cache/*"))
+    program = max(cluster.folder(status["coordinator"]).glob("cache/*"), key=lambda file: file.stat().st_size)
 
     async def submit(numbers: range) -> None:
         link = await dial()
         blob = {"hash": program.name, "bytes": program.stat().st_size}
         for number in numbers:
             submission = {"id": f"job{number}", "command": ["played"], "program": blob, "machines": 1}
-            while (await call(link, "submit", submission=submission)).get("state", "submitting") == "submitting":
+            request = {"format": protocol, "submission": submission}
+            while (await call(link, "submit", **request)).get("state", "submitting") == "submitting":
                 pass
 
     began, before = time.monotonic(), cpu_seconds(coordinator["keeper_pid"])
