@@ -37,10 +37,12 @@ class FullDiskTest(ErrandTest):
         first = self.submit()
         self.wait(first)
         self.await_checkpoint(job := self.submit_held())
+        self.troth("hold", job)
         for number in range(os.statvfs(self.folder("m0")).f_favail - 40):
             (self.folder("m0") / f"clutter-{number}").touch()
         self.assert_refused("no inodes to spare", "submit", "--dir", self.dir, "--timeout", 5, *self.scripted())
         self.release()
+        self.troth("resume", job)
         eventually("m0 refuses", lambda: "no inodes to spare" in str(self.job(job)))
         self.troth("delete", first)
         for clutter in self.folder("m0").glob("clutter-*"):
