@@ -1,6 +1,7 @@
 #include "cli/correspondent.hpp"
 
 #include "cli/launch/standard_input.hpp"
+#include "cli/submission.hpp"
 #include "launch/mail.hpp"
 
 namespace troth::cli {
@@ -11,11 +12,11 @@ using keeper::now;
 namespace {
 
 void put_letter(keeper::Connection& receiver, const std::string& job, const keeper::Blob& blob,
-                const std::string& line, std::string_view bytes) {
+                const std::string& line, const Outgoing& letter) {
   receiver.call("put", {{"blob", blob}, {"job", job}});
   receiver.set_timeout(keeper::usual_timeout);
   receiver.send_bytes(line);
-  receiver.send_bytes(bytes);
+  letter.read([&](std::string_view bytes) { receiver.send_bytes(bytes); });
   (void)receiver.reply();
   receiver.set_timeout(2s);
 }
@@ -50,29 +51,55 @@ keeper::Caller Correspondent::new_caller() const {
 
 Json Correspondent::ask(const std::string& type, const Addressee& job, Json request) {
   request.update({{"job", job.id}, {"life", job.life}});
-  Json answer = client_.poll(type, request);
-  unheard_since_ = answer.contains("unheard") ? std::min(unheard_since_, now()) : Instant::max();
-  if (now() - 60s > unheard_since_) throw NoAnswer(answer["again"].get<std::string>());
-  return answer;
+  return client_.poll(type, request);
 }
 
 void Correspondent::send(const Addressee& job, const std::string& name, std::string_view bytes,
                          Duration patience) {
-  const std::string line = keeper::letter_line(job.id, job.life, false, name);
-  keeper::Checksum checksum;
-  checksum.add(line);
-  checksum.add(bytes);
-  Json request{{"emitted", false}, {"letters", Json::array({keeper::Letter{name, checksum.blob()}})}};
+  post(job, false, std::array{Outgoing{name, [&](const keeper::Sink& sink) { sink(bytes); }}}, patience);
+}
+
+std::string Correspondent::put_somewhere(const std::string& coordinator,
+                                         const std::function<void(keeper::Connection&)>& put) {
+  try {
+    put(client_.connection());
+    return coordinator;
+  } catch (const keeper::Refusal& refusal) {
+    client_.try_another();
+    const Json holder = upload_elsewhere(client_, put, refusal.what());
+    if (holder.is_null()) throw keeper::NetworkError(keeper::NetworkError::Cause::silent, refusal.what());
+    return holder.at("name");
+  }
+}
+
+void Correspondent::post(const Addressee& job, bool is_emitted, std::span<const Outgoing> letters,
+                         Duration patience, const std::string& identity) {
+  const auto line_of = [&](const Outgoing& letter) {
+    return keeper::letter_line(job.id, job.life, is_emitted, letter.name);
+  };
+  std::vector<keeper::Letter> named;
+  for (const Outgoing& letter : letters) {
+    keeper::Checksum checksum;
+    checksum.add(line_of(letter));
+    letter.read(std::bind_front(&keeper::Checksum::add, &checksum));
+    named.push_back({letter.name, checksum.blob()});
+  }
+  const auto put = [&](keeper::Connection& receiver) {
+    for (std::size_t index = 0; const Outgoing& letter : letters)
+      put_letter(receiver, job.id, named[index++].blob, line_of(letter), letter);
+  };
+  Json request{{"emitted", is_emitted}, {"letters", named}, {"identity", identity}};
   for (Instant deadline = now() + patience;;) {
     const Json answer = ask("post", job, request);
     if (answer.contains("kept")) return;
     if (answer.contains("objection")) throw std::runtime_error(answer["objection"].get<std::string>());
+    // Every request about a job that is set aside gets its summary.
+    if (answer.contains("state")) throw std::runtime_error(fmt::format("job {} has ended", job.id));
     std::string hindrance = answer.value("again", answer.value("waiting", ""));
     if (answer.contains("missing")) {
       if (!hindrance.empty()) std::this_thread::sleep_for(200ms);
       try {
-        put_letter(client_.connection(), job.id, checksum.blob(), line, bytes);
-        request["from"] = answer["missing"];
+        request["from"] = put_somewhere(answer["missing"], put);
       } catch (const keeper::NetworkError& error) {
         client_.try_another();
         hindrance = error.what();
@@ -81,27 +108,35 @@ void Correspondent::send(const Addressee& job, const std::string& name, std::str
     if (hindrance.empty() && !answer.contains("missing")) deadline = now() + patience;
     if (!hindrance.empty() && now() > deadline) {
       throw NoAnswer(fmt::format("{} is not yet durable ({}). It still may be: send it again",
-                                 launch::describe_letter(false, name), hindrance));
+                                 launch::describe_letter(is_emitted, letters.front().name), hindrance));
     }
   }
 }
 
 Json Correspondent::look(const Addressee& job, Json request) {
-  request["emitted"] = true;
+  request.emplace("emitted", true);
   Json answer = ask("letters", job, std::move(request));
+  unheard_since_ = answer.contains("unheard") ? std::min(unheard_since_, now()) : Instant::max();
+  if (now() - 60s > unheard_since_) throw NoAnswer(answer["again"].get<std::string>());
   if (answer.contains("again")) answer["letters"] = Json::array();
   return answer;
 }
 
 void Correspondent::read(const Addressee& job, keeper::Letter file,
-                         const std::function<keeper::Sink()>& begin) {
-  // A copy that has just been lost is soon made again, and a machine that restarts is soon back.
-  for (const Instant deadline = now() + 60s; !keeper::read_letter(holders_, file, begin);) {
-    if (file.may_be_lost) throw std::runtime_error(keeper::lost_letter_error(true, file.name));
-    if (now() > deadline)
-      throw NoAnswer("no machine that is up has a sound copy of " + launch::describe_letter(true, file.name));
-    std::this_thread::sleep_for(100ms);
-    const Json listed = look(job, {{"name", file.name}}).at("letters");
+                         const std::function<keeper::Sink()>& begin, bool is_emitted) {
+  const Instant deadline = now() + holder_patience_;
+  // What was listed earlier may be out of date.
+  for (bool is_fresh = false; !keeper::read_letter(holders_, file, begin); is_fresh = true) {
+    if (is_fresh && file.may_be_lost)
+      throw std::runtime_error(keeper::lost_letter_error(is_emitted, file.name));
+    if (is_fresh && now() > deadline) {
+      holder_patience_ = {};
+      throw NoAnswer("no machine that is up has a sound copy of " +
+                     launch::describe_letter(is_emitted, file.name));
+    }
+    if (check_) check_();
+    if (is_fresh) std::this_thread::sleep_for(100ms);
+    const Json listed = look(job, {{"name", file.name}, {"emitted", is_emitted}}).at("letters");
     if (!listed.empty()) file = listed.front();
     holders_ = new_caller();  // the credentials may have changed
   }

@@ -9,4 +9,9 @@ namespace troth::cli {
 void announce_files(const keeper::Unpacked& result);
 void require_none_spared(const keeper::Unpacked& result);
 
+// Makes a file of a job's own folder appear in `out` too, synced, and says so. If one of the result's inputs
+// is in the way, `result.spared` tells of that instead.
+void offer_file(const std::filesystem::path& file, const std::filesystem::path& out,
+                keeper::Unpacked& result);
+
 }  // namespace troth::cli

@@ -5,13 +5,24 @@
 #include "cli/delivered_files.hpp"
 #include "cli/stored_results.hpp"
 #include "folder/emitted_file.hpp"
-#include "folder/envelope.hpp"
 #include "folder/leftovers.hpp"
 #include "launch/mail.hpp"
 
 namespace troth::cli {
 
 namespace {
+
+constexpr std::chrono::seconds listing_patience{30};
+constexpr std::chrono::seconds rewrite_pause{2};
+constexpr std::size_t most_failures_named = 10;
+
+bool holds_letter(const fs::path& file, const Addressee& job, const keeper::Letter& letter) {
+  if (!fs::is_regular_file(file) || fs::file_size(file) != letter.bytes) return false;
+  keeper::Checksum checksum;
+  checksum.add(keeper::letter_line(job.id, job.life, true, letter.name));
+  keeper::read_chunks(file, std::bind_front(&keeper::Checksum::add, &checksum));
+  return checksum.blob().hash == letter.blob.hash;
+}
 
 // By name, the copies of the files that were emitted by a job that has not been deleted.
 std::map<std::string, std::vector<fs::path>> stored_copies(const std::vector<fs::path>& keepers,
@@ -53,66 +64,108 @@ void announce_written(const fs::path& file) { remark("wrote {}\n", file.string()
 
 }  // namespace
 
-bool EmittedFiles::list_more(bool to_the_end) {
-  for (const Instant deadline = keeper::now() + std::chrono::seconds(30);;) {
-    const Json answer = mail_.look(job_, {{"after", listed_.size()}, {"at_once", !to_the_end}});
-    if (!answer.contains("again")) {
-      for (const Json& file : answer.at("letters")) listed_.push_back(file);
-      return answer.at("count") > listed_.size() || (to_the_end && !keeper::has_ended(answer.at("state")));
-    }
-    if (!to_the_end && keeper::now() > deadline) throw NoAnswer(answer["again"].get<std::string>());
-  }
-}
-
 void EmittedFiles::deliver(bool to_the_end) {
-  listed_.resize(written_);  // after a failure, the rest may have other holders by now
-  for (bool has_more = true; has_more;) {
-    has_more = list_more(to_the_end);
-    for (; written_ < listed_.size(); ++written_) announce_written(write(listed_[written_]));
+  for (Instant heard = keeper::now();;) {
+    const Json answer = mail_.look(job_, {{"after", listed_}, {"at_once", !to_the_end}});
+    if (answer.contains("again")) {
+      if (to_the_end || keeper::now() < heard + listing_patience) continue;
+      throw NoAnswer(answer["again"].get<std::string>());
+    }
+    for (const keeper::Letter& file : answer.at("letters").get<std::vector<keeper::Letter>>()) {
+      const auto earlier = written_.find(file.name);
+      if (earlier == written_.end() || earlier->second.letter.blob.hash != file.blob.hash) deliver_one(file);
+      ++listed_;
+    }
+    if (answer.at("count") < listed_) listed_ = 0;
+    if (answer["count"] == listed_ && (!to_the_end || keeper::has_ended(answer.at("state")))) return;
+    heard = keeper::now();
   }
 }
 
-void EmittedFiles::keep_up_with(const Json& job) {
-  job_.life = job.at("life");
+void EmittedFiles::deliver_one(const keeper::Letter& file) {
+  check_interrupt();
   try {
-    if (job.at("emitted_files") > written_) deliver(false);
-    failure_.clear();
+    const auto earlier = written_.find(file.name);
+    if (earlier != written_.end() && earlier->second.letter.blob.hash != file.blob.hash)
+      throw std::runtime_error(launch::second_value_error(true, file.name));
+    const fs::path wanted = folder_ / keeper::plain_name(file.name);
+    if (inherited_.erase(file.name) > 0 && holds_letter(wanted, job_, file)) {
+      written_[file.name] = {file, wanted};
+    } else {
+      write(file);
+      const fs::path& path = written_.at(file.name).path;
+      also_in_.empty() || path != wanted ? announce_written(path) : offer_file(path, also_in_, outcome_);
+    }
+    unwritten_.erase(file.name);
   } catch (const Interrupted&) {
     throw;
   } catch (const std::runtime_error& error) {
-    const std::string failure = fmt::format("not every emitted file is written: {}", error.what());
-    if (std::exchange(failure_, failure).empty() && !keeper::has_ended(job.at("state")))
-      remark("troth: {}\n", failure);
+    unwritten_[file.name] = {file, error.what()};
+    next_retry_ = keeper::now() + rewrite_pause;
   }
 }
 
-fs::path EmittedFiles::write(const keeper::Letter& file) {
-  if (!has_inputs_ && fs::exists(folder_ / keeper::plain_name(file.name))) {
+void EmittedFiles::retry_unwritten() {
+  for (const auto& [name, each] : std::map(unwritten_)) deliver_one(each.letter);
+}
+
+void EmittedFiles::keep_up_with(const Json& job, const std::function<void()>& check) {
+  job_.life = job.at("life");
+  const bool has_ended = keeper::has_ended(job.at("state"));
+  const bool was_well = are_all_written();
+  mail_.await_holders(has_ended ? usual_holder_patience : Duration{}, check);
+  try {
+    if (has_ended || keeper::now() > next_retry_) retry_unwritten();
+    if (has_ended) listed_ = 0;
+    if (job.at("emitted_files") != listed_) deliver(false);
+    unlisted_.clear();
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    unlisted_ = error.what();
+  }
+  if (was_well && !are_all_written() && !has_ended) remark("troth: {}\n", problem());
+}
+
+void EmittedFiles::write(const keeper::Letter& file) {
+  if (!has_inputs_ && fs::exists((also_in_.empty() ? folder_ : also_in_) / keeper::plain_name(file.name))) {
     outcome_.inputs = keeper::JobInputs(
         mail_.client().call("wait", {{"job", job_.id}, {"life", job_.life}, {"inputs", true}}).at("inputs"));
     has_inputs_ = true;
   }
-  return write_beside(outcome_, file);
-}
-
-fs::path EmittedFiles::write_beside(keeper::Unpacked& result, const keeper::Letter& file) {
-  return write_emitted(folder_, file.name, std::bind_front(&Correspondent::read, &mail_, job_, file), result);
+  const auto read = [&](const std::function<keeper::Sink()>& begin) { mail_.read(job_, file, begin); };
+  fs::path path = write_emitted(folder_, file.name, read, outcome_);
+  written_[file.name] = {file, std::move(path)};
 }
 
 std::string EmittedFiles::problem() const {
+  Names causes;
+  for (const auto& [name, each] : unwritten_) {
+    if (causes.size() == most_failures_named) break;
+    causes.push_back(fmt::format("{}: {}", name, each.cause));
+  }
+  if (causes.size() < unwritten_.size())
+    causes.push_back(fmt::format("and {} more", unwritten_.size() - causes.size()));
+  if (!unlisted_.empty()) causes.push_back(unlisted_);
   Names all = outcome_.spared;
-  if (!failure_.empty()) all.push_back(failure_);
+  if (!causes.empty())
+    all.push_back(fmt::format("not every emitted file is written: {}", fmt::join(causes, "; ")));
   return fmt::to_string(fmt::join(all, "\ntroth: "));
 }
 
 void EmittedFiles::deliver_rest(keeper::Unpacked& result) {
-  while (listed_.size() < result.emitted_files && list_more(false)) continue;
+  outcome_.files = result.files;
   const std::set taken(result.files.begin(), result.files.end());
-  for (std::size_t position = 0; const keeper::Letter& file : listed_) {
-    if (position++ >= written_ || taken.contains(folder_ / file.name))
-      announce_written(write_beside(result, file));
+  for (const auto& [name, each] : written_) {
+    if (taken.contains(each.path))
+      unwritten_[name] = {each.letter, "a file of the result has taken its place"};
   }
-  miss_unlisted_files(result, listed_.size());
+  retry_unwritten();
+  if (written_.size() < result.emitted_files) {
+    listed_ = 0;
+    deliver(false);
+  }
+  miss_unlisted_files(result, std::max(listed_, written_.size()));
 }
 
 std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addressee& job,
@@ -134,21 +187,6 @@ std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addre
     ++written;
   }
   return written;
-}
-
-void write_envelopes(const fs::path& envelopes, const keeper::Submission& job, const fs::path& folder) {
-  keeper::Unpacked outcome;
-  outcome.inputs = keeper::JobInputs(keeper::list_inputs(job));
-  for (const fs::path& envelope : keeper::read_folder(envelopes)) {
-    check_interrupt();
-    const fs::path wanted = folder / envelope.filename();
-    if (fs::is_regular_file(wanted) &&
-        has_content(wanted, keeper::read_envelope(envelope, [](std::string_view) {})))
-      continue;
-    const auto read = [&](const auto& begin) { keeper::read_envelope(envelope, begin()); };
-    announce_written(write_emitted(folder, envelope.filename(), read, outcome));
-  }
-  require_none_spared(outcome);
 }
 
 }  // namespace troth::cli

@@ -6,47 +6,65 @@
 
 namespace troth::cli {
 
-// Each file appears whole, is synced, and is then announced. None takes the place of an input.
+// Each file appears whole, is synced, and is then announced. None takes the place of an input, and one that
+// cannot be written does not hold up the others.
 class EmittedFiles {
  public:
-  // The first `written` are there already.
-  EmittedFiles(Client& client, Addressee job, fs::path folder, std::size_t written = 0)
-      : mail_(client), job_(std::move(job)), folder_(std::move(folder)), written_(written) {}
+  // With `also_in`, each is offered there too, as by offer_file().
+  EmittedFiles(Client& client, Addressee job, fs::path folder, fs::path also_in = {})
+      : mail_(client), job_(std::move(job)), folder_(std::move(folder)), also_in_(std::move(also_in)) {}
 
+  [[nodiscard]] const std::string& job_id() const { return job_.id; }
+
+  // An earlier run has emitted it, so it is left alone if the folder has it as it is.
+  void note_inherited(const std::string& name) { inherited_.insert(name); }
   // Writes those that have come since the last call, and with `to_the_end` also the rest, as they come.
   void deliver(bool to_the_end);
-  // The same for a command that must go on waiting, given the job's summary. It only notes a failure.
-  void keep_up_with(const Json& job);
-  // Returns where it went.
-  fs::path write(const keeper::Letter& file);
-  // Says which have got spare names, and why the rest are not written; or "".
-  [[nodiscard]] std::string problem() const;
+  // The same for a command that must go on waiting, given the job's summary. It only notes a failure, and
+  // tries again later. It waits for a holder only once the job has ended, and calls `check` meanwhile.
+  void keep_up_with(const Json& job, const std::function<void()>& check);
+  // Throws if it fails.
+  void write(const keeper::Letter& file);
   // Once the result is in the same folder: writes those that have come meanwhile, and again any whose place
-  // it took. `result.spared` tells of spare names, and of files that the catalog has lost.
+  // it took. `result.spared` tells of files that the catalog has lost.
   void deliver_rest(keeper::Unpacked& result);
 
+  // Says which have got spare names, and why the rest are not written; or "".
+  [[nodiscard]] std::string problem() const;
+  // Whether the user has them all, under whatever names.
+  [[nodiscard]] bool are_all_written() const { return unwritten_.empty() && unlisted_.empty(); }
+
  private:
-  // Returns false if no more are to be asked for.
-  bool list_more(bool to_the_end);
-  fs::path write_beside(keeper::Unpacked& result, const keeper::Letter& file);
+  struct Written {
+    keeper::Letter letter;
+    fs::path path;
+  };
+  struct Unwritten {
+    keeper::Letter letter;
+    std::string cause;
+  };
+
+  void deliver_one(const keeper::Letter& file);
+  void retry_unwritten();
 
   Correspondent mail_;
   Addressee job_;
   fs::path folder_;
-  std::vector<keeper::Letter> listed_;
-  std::size_t written_;
-  keeper::Unpacked outcome_;  // only its inputs, once they are needed, and what was spared
+  fs::path also_in_;
+  std::size_t listed_ = 0;
+  // These go by name. A catalog that is rebuilt may list the files in another order.
+  std::set<std::string> inherited_;
+  std::map<std::string, Written> written_;
+  std::map<std::string, Unwritten> unwritten_;
+  std::string unlisted_;  // why the rest could not be listed, or ""
+  Instant next_retry_;
+  keeper::Unpacked outcome_;  // the inputs, once they are needed, the result's files, and what was spared
   bool has_inputs_ = false;
-  std::string failure_;
 };
 
 // The same as EmittedFiles, from the folders of keepers that have stopped. `life` may be "", unless the
 // folders know several of that id. Returns how many it wrote, which may not be all.
 std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addressee& job,
                                const fs::path& folder, keeper::Unpacked& result);
-
-// Writes the files that earlier runs of the job left in `envelopes`, unless `folder` has them as they are.
-// Throws if one had to get a spare name.
-void write_envelopes(const fs::path& envelopes, const keeper::Submission& job, const fs::path& folder);
 
 }  // namespace troth::cli

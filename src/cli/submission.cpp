@@ -32,7 +32,6 @@ namespace {
 
 // Every node is given a checksum for each MiB of it.
 constexpr std::uint64_t max_input_bytes = std::uint64_t{256} << 30;
-constexpr std::uint64_t max_standard_input_bytes = std::uint64_t{2} << 30;
 
 fs::path find_program(const std::string& name) {
   std::vector<fs::path> candidates{name};
@@ -132,28 +131,6 @@ Json upload(keeper::Connection& receiver, const Parcel& parcel, const std::strin
   return answer;
 }
 
-// For when the coordinator has no room. Returns the machine that took the files, or null if one that may
-// have room does not answer.
-Json upload_elsewhere(Client& client, const Parcel& parcel, const std::string& refusal) {
-  const Json status = client.poll("status", {{"jobs", false}});
-  bool all_refuse = !status.contains("again");
-  for (const Json& machine : status.value("machines", Json::array())) {
-    if (machine.at("state") != "up" || machine.at("name") == status.at("coordinator")) continue;
-    try {
-      keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
-      const Json boot = receiver.call("ping").at("boot");
-      for (const auto& [hash, file] : parcel.files) upload(receiver, parcel, hash);
-      return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
-    } catch (const keeper::NetworkError&) {
-      all_refuse = false;
-    } catch (const keeper::Refusal&) {
-      continue;
-    }
-  }
-  if (all_refuse) throw std::runtime_error(refusal);
-  return nullptr;
-}
-
 // Whether the machine that upload_elsewhere() gave has gone down or started again since.
 bool is_lost(Client& client, const Json& holder) {
   const Json status = client.poll("status", {{"jobs", false}});
@@ -164,6 +141,15 @@ bool is_lost(Client& client, const Json& holder) {
   };
   return std::ranges::none_of(status.at("machines"), is_there) ||
          keeper::has_namesake_at(client.tls(), holder.at("address"), holder.at("name"), holder.at("boot"));
+}
+
+// The job is held until it has them all, so that no task gives one of their names other bytes.
+void begin_with_letters(Client& client, const Parcel& parcel, const Addressee& job, Duration patience) {
+  Correspondent mail(client);
+  const std::string identity = parcel.resumption.value_or(keeper::Resumption{}).identity;
+  for (const auto& [is_emitted, letters] : parcel.letters)
+    mail.post(job, is_emitted, letters, patience, identity);
+  client.call("resume", {{"job", job.id}, {"life", job.life}}, patience);
 }
 
 // Without the result's files, which may be terabytes.
@@ -287,8 +273,7 @@ Parcel wrap(const JobOptions& options) {
     throw std::runtime_error("a job's arguments and file names must be UTF-8");
   }
   if (const InputKind kind = standard_input_kind(); kind == InputKind::file || options.reads_standard_input) {
-    parcel.copies.push_back(copy_standard_input(max_standard_input_bytes));
-    submission.inputs[launch::standard_input] = add(parcel.copies.back()->path());
+    add_standard_input(parcel);
   } else {
     submission.lacks_standard_input =
         kind != InputKind::empty && !submission.inputs.contains(launch::standard_input);
@@ -296,17 +281,40 @@ Parcel wrap(const JobOptions& options) {
   return parcel;
 }
 
-void submit(Client& client, Parcel parcel, Duration patience) {
+Json upload_elsewhere(Client& client, const std::function<void(keeper::Connection&)>& put,
+                      const std::string& refusal) {
+  const Json status = client.poll("status", {{"jobs", false}});
+  bool all_refuse = !status.contains("again");
+  for (const Json& machine : status.value("machines", Json::array())) {
+    if (machine.at("state") != "up" || machine.at("name") == status.at("coordinator")) continue;
+    try {
+      keeper::Connection receiver(client.tls(), machine.at("address").get<std::string>());
+      const Json boot = receiver.call("ping").at("boot");
+      put(receiver);
+      return {{"name", machine.at("name")}, {"address", machine.at("address")}, {"boot", boot}};
+    } catch (const keeper::NetworkError&) {
+      all_refuse = false;
+    } catch (const keeper::Refusal&) {
+      continue;
+    }
+  }
+  if (all_refuse) throw std::runtime_error(refusal);
+  return nullptr;
+}
+
+void submit(Client& client, Parcel parcel, Duration patience, const std::function<void()>& check) {
   const keeper::Descriptor variables = enclose_variables(parcel);
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
   Json request{{"submission", submission}, {"ticket", nullptr}};
   if (parcel.resumption) request["resumption"] = *parcel.resumption;
+  if (!parcel.letters.empty()) request["held"] = true;
   for (const auto& [name, source] : submission.sources)
     request["source_receipts"][source.job] = read_receipt(client.dir(), source.job);
   Json holder;             // of the files, if that is not the coordinator
   bool may_exist = false;  // the cluster may have taken the job
   for (Instant deadline = now() + patience;;) {
+    if (check) check();
     const Instant began = now();
     const std::uint64_t doubts = client.doubts();
     if (!holder.is_null() && is_lost(client, holder)) holder = nullptr;
@@ -336,10 +344,15 @@ void submit(Client& client, Parcel parcel, Duration patience) {
         client.try_another();
       } catch (const keeper::Refusal& refusal) {
         client.try_another();
-        holder = upload_elsewhere(client, parcel, refusal.what());
+        const auto put_all = [&](keeper::Connection& receiver) {
+          for (const auto& [hash, file] : parcel.files) upload(receiver, parcel, hash);
+        };
+        holder = upload_elsewhere(client, put_all, refusal.what());
         if (!holder.is_null()) deadline += now() - began;
       }
     } else if (answer.value("state", "submitting") != "submitting") {
+      if (!parcel.letters.empty())
+        begin_with_letters(client, parcel, {submission.id, answer.at("life")}, patience);
       return keep_receipt(client.dir(), submission.id, answer.value("life", ""));
     }
     const std::string reason = answer.value("again", answer.value("waiting", ""));
@@ -369,7 +382,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
     if (answer.contains("life")) request = {{"job", job}, {"life", answer["life"]}};
     if (emitted != nullptr && answer.contains("emitted_files")) {
       request["emitted_files"] = answer["emitted_files"];
-      emitted->keep_up_with(answer);
+      emitted->keep_up_with(answer, check);
     }
     if (!answer.contains("unheard")) heard = now();
     if (now() > heard + 60s) throw NoAnswer(answer["again"].get<std::string>());

@@ -1,7 +1,7 @@
 // Handing a job to a cluster, waiting for it, and fetching its result.
 #pragma once
 
-#include "cli/client.hpp"
+#include "cli/correspondent.hpp"
 #include "folder/result_file.hpp"
 
 namespace troth::cli {
@@ -34,18 +34,30 @@ struct JobOptions {
   bool whole_result = false;
 };
 
+// Letters of one kind that are posted together.
+struct LetterBatch {
+  bool is_emitted = false;
+  std::vector<Outgoing> letters;
+};
+
 struct Parcel {
   keeper::Submission submission;
   std::map<std::string, fs::path> files;               // by hash
   std::vector<std::shared_ptr<keeper::Draft>> copies;  // of what cannot be read twice
   std::optional<keeper::Resumption> resumption;
+  std::vector<LetterBatch> letters;  // of the jobs that it goes on from
 };
 
 // Finds and checksums the program and inputs. Needs no cluster.
 [[nodiscard]] Parcel wrap(const JobOptions& options);
 
-// Returns once the job is durable.
-void submit(Client& client, Parcel parcel, Duration patience);
+// Returns once the job is durable. `check` is called every few seconds, and may throw.
+void submit(Client& client, Parcel parcel, Duration patience, const std::function<void()>& check = {});
+
+// For when the coordinator has no room for what `put` sends. Returns the machine that took it, or null if one
+// that may have room does not answer. Throws the `refusal` if none has.
+[[nodiscard]] Json upload_elsewhere(Client& client, const std::function<void(keeper::Connection&)>& put,
+                                    const std::string& refusal);
 
 // Whether a job failed because its program read a standard input that had not been sent with it.
 [[nodiscard]] bool lacked_standard_input(const Json& job);

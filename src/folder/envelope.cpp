@@ -21,15 +21,38 @@ Blob read_envelope(const fs::path& envelope, const Sink& sink) {
     offset += chunk.size();
   });
   if (checksum.blob().hash != expected)
-    throw std::runtime_error(envelope.string() + " changed on the disk after it was written");
+    throw DamagedEnvelope(envelope.string() + " changed on the disk after it was written");
   return checksum.blob();
+}
+
+void write_envelope(const fs::path& envelope, std::uint64_t bytes,
+                    const std::function<void(const std::function<Sink()>&)>& read) {
+  const fs::path folder = envelope.parent_path();
+  make_durable_folder(folder);
+  std::unique_ptr<Draft> draft;
+  std::unique_ptr<Checksum> checksum;
+  read([&] {
+    checksum = std::make_unique<Checksum>();
+    draft = std::make_unique<Draft>(folder.parent_path());  // where it cannot be taken for a letter
+    draft->append({reinterpret_cast<const char*>(&bytes), sizeof bytes});
+    return [&](std::string_view some) {
+      checksum->add(some);
+      draft->append(some);
+    };
+  });
+  draft->append(checksum->blob().hash);
+  draft->close();
+  fs::last_write_time(draft->path(), fs::file_time_type::clock::now());  // the kernel's own is coarse
+  OpenFile(draft->path(), O_RDONLY).sync();
+  draft->publish_private(envelope);
+  sync_name(envelope);
 }
 
 void leave_envelope(const fs::path& envelope, const fs::path& checkpoint_dir, const std::string& name) {
   Draft draft(checkpoint_dir);
   read_chunks(envelope, std::bind_front(&Draft::append, &draft));
-  make_durable_folder(checkpoint_dir / lasting_envelopes_folder);
-  put_in_place(draft, checkpoint_dir / lasting_envelopes_folder / plain_name(name));
+  make_durable_folder(lasting_envelopes(checkpoint_dir, true));
+  put_in_place(draft, lasting_envelopes(checkpoint_dir, true) / plain_name(name));
 }
 
 }  // namespace troth::keeper

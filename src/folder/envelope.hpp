@@ -1,18 +1,29 @@
-// Reading the envelope in which a node has put an emitted file; launch/mail.hpp has its form.
+// Envelopes, whose form is in launch/mail.hpp.
 //
-// A job that resumes in a later cluster does not emit again what its checkpoint counts as emitted. So where
-// checkpoints outlive the cluster, each envelope is left beside them before its task hears that it is safe.
+// Where checkpoints outlive their cluster, so must messages and emitted files. Each is left in an envelope
+// beside them before anyone hears that it is safe, and the job that resumes there begins with them all.
 #pragma once
 
 #include "control/files.hpp"
 
 namespace troth::keeper {
 
-// In --checkpoint-dir. Each envelope has its file's name.
-inline constexpr const char* lasting_envelopes_folder = "emitted";
+// Each envelope there has its letter's name. Their times of change give the letters' order.
+[[nodiscard]] inline fs::path lasting_envelopes(const fs::path& checkpoint_dir, bool is_emitted) {
+  return checkpoint_dir / (is_emitted ? "emitted" : "sent");
+}
 
-// Gives `sink` the file's bytes. Throws afterwards if they are damaged.
+struct DamagedEnvelope : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Gives `sink` the letter's bytes. Throws DamagedEnvelope afterwards if they are not as they were written.
 Blob read_envelope(const fs::path& envelope, const Sink& sink);
+
+// Makes a private one, whole and synced. `read` calls its argument for each copy of the `bytes` that it
+// tries, which returns where they go.
+void write_envelope(const fs::path& envelope, std::uint64_t bytes,
+                    const std::function<void(const std::function<Sink()>&)>& read);
 
 void leave_envelope(const fs::path& envelope, const fs::path& checkpoint_dir, const std::string& name);
 

@@ -66,6 +66,7 @@ troth::task<troth::report> root(std::vector<std::string> words) {
   }
   if (mode == "copy") co_await troth::spawn<use_copy>();
   if (mode == "ask") {
+    std::cerr << "about to ask\n";
     co_await troth::emit("asked", mode);
     report.text = text_of(co_await troth::receive("a"));
   }

@@ -1,10 +1,11 @@
 """What the tests of this folder share."""
 
+import os
 import pathlib
 import subprocess
 from typing import Any
 
-from harness import BIN, PATIENCE_SECONDS, ClusterTest
+from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 
 TROTH = BIN / "troth"
 COURIER = BIN.parent / "tests/courier"
@@ -32,5 +33,35 @@ class CourierCase(ClusterTest):
     def script(self, *steps: str, options: tuple[object, ...] = ()) -> str:
         return self.troth("submit", *options, "--", COURIER, "script", *steps).strip()
 
+    def start_run(self, *arguments: object, text: str = "") -> tuple["subprocess.Popen[str]", str]:
+        """Gives `troth run` that standard input, turns to its cluster, and also returns its job."""
+        known = set(self.scratch.glob("tmp/*/receipts/*.life"))
+        reader, writer = os.pipe()
+        with open(writer, "w") as source:
+            source.write(text)
+        command = list(map(str, (TROTH, "run", *SMALL, "--out", self.out, *arguments)))
+        run = subprocess.Popen(command, env=self.environment, cwd=self.scratch, text=True,
+                               stdin=self.enterContext(open(reader)), stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+        def find_receipts() -> set[pathlib.Path]:
+            if run.poll() is not None:
+                self.fail(run.communicate())
+            return set(self.scratch.glob("tmp/*/receipts/*.life")) - known
+
+        (receipt,) = eventually("it is submitted", find_receipts)
+        self.dir = receipt.parents[1]
+        return run, receipt.stem
+
+    def end_of(self, run: "subprocess.Popen[str]") -> "subprocess.CompletedProcess[str]":
+        output, errors = run.communicate(timeout=PATIENCE_SECONDS)
+        return subprocess.CompletedProcess(run.args, run.returncode, output, errors)
+
     def tell(self, job: str, name: str, text: str) -> None:
         self.assert_gives("", self.execute(TROTH, "send", "--dir", self.dir, job, name, "-", input=text))
+
+    def tell_last(self, job: str, name: str, text: str = "") -> None:
+        """A run's cluster may stop before it has answered."""
+        (self.scratch / "last").write_text(text)
+        sender = self.start("send", "--dir", self.dir, job, name, "last")
+        self.addCleanup(sender.communicate)
+        self.addCleanup(sender.kill)

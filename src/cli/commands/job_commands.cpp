@@ -7,6 +7,7 @@
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
+#include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "cli/stored_results.hpp"
@@ -99,7 +100,13 @@ keeper::Unpacked fetch_with_emitted(Client& client, const JobCommandOptions& opt
   }
   EmittedFiles emitted(client, {job.at("id"), job.at("life")}, out);
   if (options.follow || job["emitted_files"] > 0) emitted.deliver(options.follow);
-  keeper::Unpacked result = fetch_result(client, options.job, out, job);
+  keeper::Unpacked result;
+  try {
+    result = fetch_result(client, options.job, out, job);
+  } catch (const std::runtime_error&) {
+    if (!emitted.problem().empty()) remark("troth: {}\n", emitted.problem());
+    throw;
+  }
   emitted.deliver_rest(result);
   if (!emitted.problem().empty()) result.spared.push_back(emitted.problem());
   return result;
@@ -178,7 +185,16 @@ void run_result(const JobCommandOptions& options) {
 void run_send(const JobCommandOptions& options) {
   const std::string bytes = read_message(options.message, options.file);
   Client client = options.where.connect();
-  const Json job = summary_of(client, options.job);
+  const auto inquire = [&](const std::string& name) {
+    return client.call("wait", first_inquiry(client, name), time_to_accept(options));
+  };
+  Json job = inquire(options.job);
+  try {
+    // `troth run` goes on with such a job under another id.
+    if (lacked_standard_input(job)) job = inquire(id_with_input(job.at("id")));
+  } catch (const keeper::Refusal&) {
+    client.try_another();
+  }
   Correspondent(client).send({job.at("id"), job.value("life", "")}, options.message, bytes,
                              time_to_accept(options));
 }

@@ -43,34 +43,40 @@ bool try_to(const std::function<void()>& step) {
 }
 
 // `job_folder` is empty except under Slurm, where the tasks' output has been printed already.
-int report(const RunOptions& options, Client& client, const Json& job, const fs::path& job_folder) {
+Handover report(const RunOptions& options, Client& client, const Json& job, const fs::path& job_folder,
+                EmittedFiles& emitted) {
   keeper::remove_unfinished_files_on_signals();
   const std::string id = job.at("id");
   const fs::path out = options.out.empty() ? "." : options.out;
   if (job_folder.empty()) try_to([&] { print_logs(client, id, stderr); });
-  const bool written = try_to([&] {
-    if (!job_folder.empty()) {
-      keep_outcome(job_folder, client, job, out);
-      remark("the job's report and output are in {}\n", job_folder.string());
-    } else if (job.value("result_files", 0) > 0) {
-      keeper::Unpacked result = fetch_result(client, id, out, job);
-      EmittedFiles(client, {id, result.life}, out, result.emitted_files).deliver_rest(result);
-      announce_files(result);
-    }
-  });
-  const std::string undelivered = job.value("undelivered", "");
+  bool is_fetched = job_folder.empty() && job.value("result_files", 0) == 0;
+  const bool written = is_fetched || try_to([&] {
+                         if (!job_folder.empty()) {
+                           keep_outcome(job_folder, client, job, out, emitted, [&] { is_fetched = true; });
+                           return remark("the job's report and output are in {}\n", job_folder.string());
+                         }
+                         keeper::Unpacked result = fetch_result(client, id, out, job);
+                         emitted.deliver_rest(result);
+                         is_fetched = true;
+                         announce_files(result);
+                       });
+  const std::string undelivered = emitted.problem();
   if (!undelivered.empty()) remark("troth: {}\n", undelivered);
   if (options.job.trace) try_to([&] { remark("{}\n", write_trace(client, job, {}, {}, out)); });
   int status = 1;
-  if (try_to([&] { status = print_outcome(job, options.json); }) && written && undelivered.empty())
-    return status;
+  const bool printed = try_to([&] { status = print_outcome(job, options.json); });
+  const bool is_whole = is_fetched && emitted.are_all_written() && (printed || !job_folder.empty());
+  if (printed && written && undelivered.empty()) return {status, is_whole};
   point_to_result(job);
-  return 1;
+  return {1, is_whole};
 }
 
 // A folder that the user named stays, and would otherwise resume the job when it is next used.
-void give_up(Client& client, const std::string& id) {
-  try_to([&] { client.connection().call("cancel", {{"job", id}}); });
+void give_up(Client& client, EmittedFiles& emitted) {
+  try_to([&] {
+    emitted.keep_up_with(client.connection().call("cancel", {{"job", emitted.job_id()}}), {});
+    if (!emitted.problem().empty()) remark("troth: {}\n", emitted.problem());
+  });
 }
 
 // Those of a job that has ended are soon released, which a cluster that stopped at once would never do.
@@ -114,38 +120,49 @@ class OwnCluster {
 
   [[nodiscard]] const fs::path& dir() const { return lease_.dir(); }
 
-  void note_delivered() {
-    lease_.note_delivered();
-    if (hosts_) hosts_->note_delivered();
-  }
-
   // Returns the ended job.
-  Json run(Client& client, Parcel& parcel, const fs::path& job_folder, const fs::path& out) {
+  Json run(Client& client, Parcel& parcel, const fs::path& job_folder, EmittedFiles& emitted) {
     const std::string id = parcel.submission.id;
     std::optional<OutputFollower> output;
     if (!job_folder.empty()) output.emplace(dir(), Names{id}, job_folder);
-    if (checkpoints_) checkpoints_->adopt(parcel, out);
-    submit(client, parcel, std::chrono::minutes(1));
+    if (checkpoints_) checkpoints_->adopt(parcel);
+    for (const auto& [is_emitted, letters] : parcel.letters) {
+      for (const Outgoing& letter : letters) {
+        if (is_emitted) emitted.note_inherited(letter.name);
+      }
+    }
+    LossWatch losses(dir(), is_temporary_, id);
+    const auto check = [&] { losses.look(lost_machines()); };
+    submit(client, parcel, std::chrono::minutes(1), check);
     try {
-      LossWatch losses(dir(), is_temporary_, id);
-      Json job = await_delivery(
-          client, id, out, [&] { losses.look(lost_machines()); },
-          [this] { return hosts_ && hosts_->awaits_silent_host(); });
+      Json job =
+          await_delivery(client, emitted, check, [this] { return hosts_ && hosts_->awaits_silent_host(); });
       if (!is_temporary_) await_release_of_variables(client, parcel.submission);
-      if (checkpoints_) check_interrupt();         // which would keep the result from being delivered
-      if (lacked_standard_input(job)) return job;  // and another follows
-      if (checkpoints_) checkpoints_->note_ended(job.at("state"));
-      if (job.contains("undelivered")) return job;
-      lease_.spare_only(result_paths(job));
-      if (hosts_) hosts_->spare_only(result_paths(job));
+      if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
       return job;
     } catch (const Interrupted&) {
       forget_interrupt();
-      checkpoints_ ? checkpoints_->make_final_cut(keeper_folders(dir())) : give_up(client, id);
-      if (!is_temporary_) await_release_of_variables(client, parcel.submission);
-      if (!output) try_to([&] { print_logs(client, id, stderr); });
+      if (checkpoints_) {
+        checkpoints_->make_final_cut(keeper_folders(dir()));
+        if (!output) output.emplace(dir(), Names{id}, job_folder);  // the keepers have stopped
+      } else {
+        give_up(client, emitted);
+        if (!is_temporary_) await_release_of_variables(client, parcel.submission);
+        if (!output) try_to([&] { print_logs(client, id, stderr); });
+      }
       throw;
     }
+  }
+
+  // Until this, all that the job has left stays.
+  void let_go(const Json& job, const Handover& handover) {
+    if (!handover.is_whole) return;
+    if (checkpoints_) checkpoints_->note_ended(job.at("state"));
+    lease_.spare_only(result_paths(job));
+    if (hosts_) hosts_->spare_only(result_paths(job));
+    if (handover.status != 0) return;
+    lease_.note_delivered();
+    if (hosts_) hosts_->note_delivered();
   }
 
  private:
@@ -192,15 +209,18 @@ int run(RunOptions& options) {
   OwnCluster cluster(options, checkpoints);
   const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
   Client client(cluster.dir());
-  Json job = cluster.run(client, parcel, job_folder, options.out);
-  // As in a direct run, a pipe or terminal is read only for a program that wants it.
-  if (lacked_standard_input(job)) {
-    parcel = wrap_with_input(options.job, parcel);
-    job = cluster.run(client, parcel, job_folder, options.out);
+  for (;;) {
+    EmittedFiles emitted = files_of_run(client, parcel.submission.id, job_folder, options.out);
+    const Json job = cluster.run(client, parcel, job_folder, emitted);
+    // As in a direct run, a pipe or terminal is read only for a program that wants it.
+    if (parcel.submission.lacks_standard_input && lacked_standard_input(job)) {
+      parcel = wrap_with_input(std::move(parcel), client, job);
+      continue;
+    }
+    const Handover handover = report(options, client, job, job_folder, emitted);
+    cluster.let_go(job, handover);
+    return handover.status;
   }
-  const int status = report(options, client, job, job_folder);
-  if (status == 0) cluster.note_delivered();
-  return status;
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ Fingerprint fingerprint_of(const keeper::Submission& submission) {
   return parts;
 }
 
+bool has_input(const Fingerprint& job, const std::string& name) { return job.contains("the input " + name); }
+
 std::string differences(const Fingerprint& earlier, const Fingerprint& own) {
   constexpr std::size_t most_named = 20;
   Names found;

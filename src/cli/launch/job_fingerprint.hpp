@@ -11,6 +11,8 @@ using Fingerprint = std::map<std::string, std::string>;
 
 [[nodiscard]] Fingerprint fingerprint_of(const keeper::Submission& submission);
 
+[[nodiscard]] bool has_input(const Fingerprint& job, const std::string& name);
+
 // A list for a message, or "" if they are equal.
 [[nodiscard]] std::string differences(const Fingerprint& earlier, const Fingerprint& own);
 

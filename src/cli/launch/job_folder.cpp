@@ -8,7 +8,6 @@
 #include "cli/output.hpp"
 #include "cli/paths.hpp"
 #include "cli/submission.hpp"
-#include "launch/spared_inputs.hpp"
 
 namespace troth::cli {
 
@@ -16,24 +15,8 @@ namespace {
 
 constexpr std::chrono::milliseconds follow_interval{200};
 constexpr const char* report_file = "report.json";
+constexpr const char* files_folder = "files";
 constexpr std::size_t longest_line = std::size_t{1} << 20;
-
-void sync_file(const fs::path& file) {
-  OpenFile(file, O_RDONLY).sync();
-  sync_name(file);
-}
-
-// Makes a file of a job's folder appear in `out` too, and says so.
-void offer_file(const fs::path& file, const fs::path& out) {
-  const fs::path target = out / file.filename();
-  const bool replaces = fs::exists(target);
-  keeper::Draft draft(out);
-  fs::remove(draft.path());
-  link_or_copy(file, draft.path());
-  draft.publish_private(target);  // with the mode that the file has
-  remark("wrote {}{}\n", target.string(),
-         replaces ? fmt::format(", replacing another; this job's stays in {}", file.string()) : "");
-}
 
 }  // namespace
 
@@ -55,7 +38,15 @@ fs::path make_job_folder(const fs::path& parent, const std::string& name) {
   return full_path(folder);
 }
 
-void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out) {
+EmittedFiles files_of_run(Client& client, const std::string& job, const fs::path& job_folder,
+                          const fs::path& out) {
+  const fs::path visible = out.empty() ? "." : out;
+  if (job_folder.empty()) return {client, {job, ""}, visible};
+  return {client, {job, ""}, job_folder / files_folder, visible};
+}
+
+void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out,
+                  EmittedFiles& emitted, const std::function<void()>& on_fetched) {
   const auto keep = [&](const char* name, const std::string& text) {
     keeper::Draft draft(folder);
     draft.append(text);
@@ -68,25 +59,23 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
   keep("undelivered.json", keeper::to_text(job) + "\n");
   std::exception_ptr failure;
   if (job.value("result_files", 0) > 0) {
-    keeper::Unpacked result = fetch_result(client, job.at("id"), folder / "files", job);
+    keeper::Unpacked result = fetch_result(client, job.at("id"), folder / files_folder, job);
+    emitted.deliver_rest(result);
+    on_fetched();
     for (const fs::path& file : result.files) {
-      if (const fs::path target = out / file.filename(); result.inputs.contains(target)) {
-        if (keeper::has_content(target, keeper::identify(file))) continue;
-        result.spared.push_back(launch::spared_message(target, file));
-        continue;
-      }
       try {
-        offer_file(file, out);
-        sync_file(out / file.filename());
+        offer_file(file, out, result);
       } catch (const std::system_error&) {
         // A script would take an earlier job's file for this one's.
         if (fs::is_regular_file(out / file.filename())) throw;
         failure = std::current_exception();
       }
     }
-    EmittedFiles(client, {job["id"], result.life}, out, result.emitted_files).deliver_rest(result);
     require_none_spared(result);  // with a report, a script would take the input for the result
+  } else {
+    on_fetched();
   }
+  if (!emitted.problem().empty()) return;
   fs::rename(folder / "undelivered.json", folder / report_file);
   sync_name(folder / report_file);
   if (failure) std::rethrow_exception(failure);

@@ -3,10 +3,11 @@
 //
 //   troth-JOB.STEP/output/NODE.log    what tasks print, as they print it
 //   troth-JOB.STEP/report.json        last of all; until the files are in place it is undelivered.json
-//   troth-JOB.STEP/result.txt, files/ if it is done
+//   troth-JOB.STEP/result.txt         if it is done
+//   troth-JOB.STEP/files/             its emitted files, and those of its result
 #pragma once
 
-#include "cli/client.hpp"
+#include "cli/emitted_files.hpp"
 #include "cli/launch/repeater.hpp"
 
 namespace troth::cli {
@@ -17,8 +18,14 @@ void require_writable(const fs::path& folder);
 // Makes a new folder in `parent`, named `name` if that is free, and returns its absolute path.
 [[nodiscard]] fs::path make_job_folder(const fs::path& parent, const std::string& name);
 
-// Syncs an ended job's result and report into its folder, and makes its files appear in `out` too.
-void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out);
+// For the job of `troth run`. `job_folder` is "" outside Slurm, and `out` is as the user gave it.
+[[nodiscard]] EmittedFiles files_of_run(Client& client, const std::string& job, const fs::path& job_folder,
+                                        const fs::path& out);
+
+// Syncs an ended job's result into its folder, calls `on_fetched`, and makes the files appear in `out` too.
+// The report gets its name only if `emitted` then has no problem either.
+void keep_outcome(const fs::path& folder, Client& client, const Json& job, const fs::path& out,
+                  EmittedFiles& emitted, const std::function<void()>& on_fetched);
 
 [[nodiscard]] bool has_report(const fs::path& folder);
 

@@ -187,10 +187,11 @@ void Lease::bid_farewell() const {
   if (!farewell_.empty()) ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
 }
 
-Json await_delivery(Client& client, const std::string& id, const fs::path& out,
-                    const std::function<void()>& check, const std::function<bool()>& may_return) {
+Json await_delivery(Client& client, EmittedFiles& emitted, const std::function<void()>& check,
+                    const std::function<bool()>& may_return) {
+  const std::string& id = emitted.job_id();
   try {
-    for (EmittedFiles emitted(client, {id, ""}, out.empty() ? "." : out);;) {
+    for (;;) {
       try {
         Json job = await_job(client, id, std::nullopt, check, &emitted);
         if (!emitted.problem().empty()) job["undelivered"] = emitted.problem();

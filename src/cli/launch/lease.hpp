@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cli/client.hpp"
+#include "cli/emitted_files.hpp"
 
 namespace troth::cli {
 
@@ -47,11 +47,17 @@ class Lease {
 };
 
 // Returns the ended job. If its result cannot be taken over, this says where that stays, and throws.
-// Emitted files go to `out` as they come, and the job has "undelivered" if some did not, which says why.
+// Its files go to `emitted` as they come, and the job has "undelivered" if some did not, which says why.
 // A cluster that does not answer is waited for while `may_return`.
-[[nodiscard]] Json await_delivery(Client& client, const std::string& id, const fs::path& out,
+[[nodiscard]] Json await_delivery(Client& client, EmittedFiles& emitted,
                                   const std::function<void()>& check = {},
                                   const std::function<bool()>& may_return = {});
+
+// How the report of an ended job went.
+struct Handover {
+  int status = 1;         // for the command to exit with
+  bool is_whole = false;  // the user has the result and every file, under whatever names
+};
 
 // Where an ended job's result is, on the machines that hold it.
 [[nodiscard]] Names result_paths(const Json& job);

@@ -5,12 +5,11 @@
 
 #include <regex>
 
-#include "cli/emitted_files.hpp"
+#include "cli/launch/inherited_letters.hpp"
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/output.hpp"
 #include "folder/checkpoint_store.hpp"
-#include "folder/envelope.hpp"
 #include "launch/resuming.hpp"
 
 namespace troth::cli {
@@ -97,19 +96,9 @@ void deal_out(const Found& found, const std::vector<fs::path>& stores, const std
         link_or_copy(held.files / name, file);
       }
       store.adopt(job, part, found.resumption);
+      store.sync(job, {part}, {});
     }
   }
-}
-
-void inherit_envelopes(const Found& found, const fs::path& own) {
-  const fs::path folder = own / keeper::lasting_envelopes_folder;
-  make_durable_folder(folder);
-  const fs::path& source = found.parts.begin()->second.run;
-  for (const fs::path& envelope : keeper::read_folder(source / folder.filename())) {
-    fs::remove(folder / envelope.filename());  // as in deal_out()
-    link_or_copy(envelope, folder / envelope.filename());
-  }
-  OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
 }
 
 // Throws if that cannot be told.
@@ -119,6 +108,8 @@ bool has_checkpoint(const fs::path& run) {
            return fs::exists(store / note->job / "committed");
          });
 }
+
+bool has_work(const fs::path& run) { return has_checkpoint(run) || has_letters(run); }
 
 struct Abandoned {
   keeper::Descriptor lock;  // this process's
@@ -156,7 +147,7 @@ OtherRuns runs_beside(const fs::path& own) {
     try {
       const std::optional<RunNote> note = note_of(run);
       const std::string difference = note ? differences(note->fingerprint, ours.fingerprint) : "";
-      if (!difference.empty() && (is_held || has_checkpoint(run))) refuse_name(run, is_held, difference);
+      if (!difference.empty() && (is_held || has_work(run))) refuse_name(run, is_held, difference);
       if (is_held) {
         others.held.push_back(run);
       } else {
@@ -183,13 +174,17 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   auto [abandoned, running] = runs_beside(own);
   std::vector<Holding> holdings;
+  std::vector<fs::path> earlier;
   for (const auto& [run, held] : abandoned) {
-    for (const fs::path& store : held.job.empty() ? std::vector<fs::path>() : stores_in(run))
-      holdings.push_back({store, held.job});
+    if (held.job.empty()) continue;
+    earlier.push_back(run);
+    for (const fs::path& store : stores_in(run)) holdings.push_back({store, held.job});
   }
-  const std::optional<Found> found = newest_checkpoint(holdings);
+  // The letters come first, so that a run with any part has them all. Only the root can emit a lost one
+  // again.
+  const std::optional<Found> found =
+      inherit_letters(earlier, own) ? newest_checkpoint(holdings) : std::nullopt;
   if (found) {
-    inherit_envelopes(*found, own);  // first, so that a run with any part has them all
     deal_out(*found, stores_in(own), job);
     remark("troth: resuming from the checkpoint of an earlier allocation; to start afresh, delete {}\n",
            own.parent_path().string());
@@ -255,7 +250,7 @@ LastingCheckpoints::~LastingCheckpoints() {
       // Only the last to leave can tell that there is nothing to resume.
       lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
       if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
-      if (has_checkpoint(folder_)) {
+      if (has_work(folder_)) {
         remark("troth: the same command will resume from the checkpoint in {}\n", folder_.string());
         return;
       }
@@ -283,23 +278,31 @@ Json LastingCheckpoints::settings() const {
   return {{"checkpoint_dir", folder_}, {"leaves_checkpoints", true}};
 }
 
-void LastingCheckpoints::adopt(Parcel& parcel, const fs::path& out) const {
+void LastingCheckpoints::adopt(Parcel& parcel) const {
   keeper::Submission& submission = parcel.submission;
+  for (const fs::path& run : keeper::list_folder(folder_.parent_path())) {
+    try {
+      if (const auto note = note_of(run)) disown_emitted_inputs(run, note->fingerprint, submission);
+    } catch (const std::exception&) {
+      continue;  // take_over() meets the same
+    }
+  }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {
       parcel.resumption = take_over(folder_, submission.id);
+      parcel.letters = letters_of(folder_);
       break;
     } catch (const std::system_error& error) {
       if (tries < tries_to_read) continue;
+      parcel.resumption.reset();
       remark("troth: the job starts from its root, and leaves earlier checkpoints alone: {}\n", error.what());
       return;
     }
   }
   if (!parcel.resumption) return;
   submission.environment[launch::resumed_variable] = "1";
-  write_envelopes(folder_ / keeper::lasting_envelopes_folder, submission, out.empty() ? "." : out);
 }
 
 }  // namespace troth::cli

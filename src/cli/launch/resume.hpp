@@ -2,7 +2,7 @@
 //
 //   ROOT/troth-USER-NAME/RUN/       the --checkpoint-dir of one cluster's keepers
 //   ROOT/troth-USER-NAME/RUN/job    the id and fingerprint of the job that they run
-//   ROOT/troth-USER-NAME/RUN/emitted/  its emitted files, with those of the runs that it resumed
+//   ROOT/troth-USER-NAME/RUN/emitted/  its emitted files, with those of earlier runs; sent/ has its messages
 //
 // NAME is that of --resume, by which the user vouches for all that a fingerprint does not cover. The commands
 // that run a cluster hold a lock on its RUN, so a RUN without one has been abandoned.
@@ -33,12 +33,12 @@ class LastingCheckpoints {
 
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
   // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
-  // `out` gets the files that the job had emitted. Throws if the name is in use for another job.
-  void adopt(Parcel& parcel, const fs::path& out) const;
+  // The parcel gets their letters too. Throws if the name is in use for another job.
+  void adopt(Parcel& parcel) const;
   // The allocation is ending. Returns once the keepers of those folders have stopped.
   void make_final_cut(const std::vector<fs::path>& keepers) const;
 
-  // `state` is that of the ended job.
+  // The user has all that the job has left. `state` is how it ended.
   void note_ended(std::string state) { ending_ = std::move(state); }
 
  private:

@@ -103,7 +103,7 @@ class Task {
     std::optional<int> status;
     try {
       start(job);
-      status = see_through(job, report);
+      status = see_through(report);
     } catch (const Finished&) {
       status.reset();
     } catch (const std::exception& error) {
@@ -169,7 +169,7 @@ class Task {
     forget_lost_nodes();
     try {
       const Json job = Client(keeper_folder()).call("wait", {{"job", plan_.job}, {"at_once", true}});
-      return job.at("state") != "submitting";
+      return job.at("state") != "submitting" && !job.value("held", false);  // as until it has its letters
     } catch (const std::runtime_error&) {
       return false;
     }
@@ -217,7 +217,7 @@ class Task {
 
   void hand_in(Client& client) {
     settle_standard_input(parcel_->submission, 0s);
-    if (checkpoints_) checkpoints_->adopt(*parcel_, out_);
+    if (checkpoints_) checkpoints_->adopt(*parcel_);
     submit(client, *parcel_, 60s);
     submitted_ = true;
     meeting_.leave_if_finished();
@@ -285,7 +285,7 @@ class Task {
     }
   }
 
-  int see_through(const JobOptions& options, const Reporter& report) {
+  int see_through(const Reporter& report) {
     std::optional<Repeater> watch;
     if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
     meeting_.leave_if_finished();
@@ -293,13 +293,17 @@ class Task {
     await_turn(client);
     // The others may deliver the result while this node is paused or cut off.
     const auto check = [this] { meeting_.leave_if_finished(); };
-    Json job = await_delivery(client, meeting_.await("job", Instant::max()), out_, check);
+    std::optional<EmittedFiles> emitted;
+    const auto await = [&](const std::string& id) {
+      return await_delivery(client, emitted.emplace(files_of_run(client, id, plan_.job_folder, out_)), check);
+    };
+    Json job = await(meeting_.await("job", Instant::max()));
     // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
     if (parcel_ && lacked_standard_input(job)) {
       submitted_ = false;
-      parcel_ = wrap_with_input(options, *parcel_);
+      parcel_ = wrap_with_input(*parcel_, client, job);
       hand_in(client);
-      job = await_delivery(client, parcel_->submission.id, out_, check);
+      job = await(parcel_->submission.id);
     }
     if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
@@ -308,11 +312,12 @@ class Task {
     }
     output_.reset();
     if (step_.task != 0) missing_first_ = {plan_.nodes.front(), plan_.order.join.front()};
-    const int status = report(client, job, plan_.job_folder);
-    Json outcome{{"state", job.at("state")}, {"delivered", status == 0}};
-    if (!job.contains("undelivered")) outcome["copies"] = result_paths(job);
-    meeting_.finish(outcome);
-    return status;
+    const Handover handover = report(client, job, plan_.job_folder, *emitted);
+    meeting_.finish(handover.is_whole ? Json{{"state", job.at("state")},
+                                             {"delivered", handover.status == 0},
+                                             {"copies", result_paths(job)}}
+                                      : Json::object());
+    return handover.status;
   }
 
   const SlurmStep& step_;

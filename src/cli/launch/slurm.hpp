@@ -5,6 +5,7 @@
 // outlives any one node.
 #pragma once
 
+#include "cli/launch/lease.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/submission.hpp"
 
@@ -29,8 +30,9 @@ void export_slurm_limits();
 // Makes the folder of job_folder.hpp: in `out`, or if that is empty here, or if that cannot be in `dir`.
 [[nodiscard]] fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir);
 
-// Hands an ended job to the user, and returns the exit status. It does not throw.
-using Reporter = std::function<int(Client& client, const Json& job, const fs::path& job_folder)>;
+// Hands an ended job to the user. It does not throw.
+using Reporter = std::function<Handover(Client& client, const Json& job, const fs::path& job_folder,
+                                        EmittedFiles& emitted)>;
 
 [[nodiscard]] int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
                                   const fs::path& out, const Reporter& report);

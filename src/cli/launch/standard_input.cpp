@@ -64,22 +64,42 @@ void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, 
   }
 }
 
-std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes) {
-  const auto require_fit = [&](std::uint64_t bytes) {
-    if (bytes <= most_bytes) return;
-    throw std::runtime_error(fmt::format("the standard input is over the limit of {} GiB", most_bytes >> 30));
+void add_standard_input(Parcel& parcel) {
+  const auto require_fit = [](std::uint64_t bytes) {
+    if (bytes > std::uint64_t{2} << 30)
+      throw std::runtime_error("the standard input is over the limit of 2 GiB");
   };
-  auto copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
-  read_standard_input(require_fit, std::bind_front(&keeper::Draft::append, copy.get()));
-  return copy;
+  keeper::Draft& copy =
+      *parcel.copies.emplace_back(std::make_shared<keeper::Draft>(fs::temp_directory_path()));
+  read_standard_input(require_fit, std::bind_front(&keeper::Draft::append, &copy));
+  parcel.files[copy.blob().hash] = copy.path();
+  parcel.submission.inputs[launch::standard_input] = copy.blob();
+  parcel.submission.lacks_standard_input = false;
 }
 
-Parcel wrap_with_input(JobOptions options, const Parcel& first) {
+Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first) {
   if (::isatty(STDIN_FILENO) != 0)
     remark("troth: the program reads its standard input; end it with Ctrl-D\n");
-  options.reads_standard_input = true;
-  options.id = id_with_input(first.submission.id);
-  return wrap(options);
+  const Addressee earlier{first.at("id"), first.at("life")};
+  parcel.submission.id = id_with_input(earlier.id);
+  add_standard_input(parcel);
+  // It emits its files again.
+  Correspondent mail(client);
+  while (parcel.letters.size() < first.at("messages")) {
+    const Json listed = mail.look(earlier, {{"emitted", false}, {"after", parcel.letters.size()}});
+    for (const keeper::Letter& message : listed.at("letters").get<std::vector<keeper::Letter>>()) {
+      std::shared_ptr<keeper::Draft> copy;
+      const auto begin = [&] {
+        copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
+        return std::bind_front(&keeper::Draft::append, copy.get());
+      };
+      mail.read(earlier, message, begin, false);
+      copy->close();
+      const auto read = [copy](const keeper::Sink& sink) { keeper::read_chunks(copy->path(), sink); };
+      parcel.letters.push_back({false, {{message.name, read}}});
+    }
+  }
+  return parcel;
 }
 
 }  // namespace troth::cli

@@ -21,8 +21,8 @@ void settle_standard_input(keeper::Submission& submission, std::chrono::millisec
 // may throw.
 void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink);
 
-// The same, in a temporary file. Throws if it has over `most_bytes`.
-[[nodiscard]] std::shared_ptr<keeper::Draft> copy_standard_input(std::uint64_t most_bytes);
+// Sends the rest of the standard input with the job.
+void add_standard_input(Parcel& parcel);
 
 // The id of the job that follows one which turned out to read its standard input.
 [[nodiscard]] inline std::string id_with_input(const std::string& id) {
@@ -30,7 +30,7 @@ void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, 
   return id.substr(0, room) + "-input";
 }
 
-// Reads the standard input to its end, and wraps that job.
-[[nodiscard]] Parcel wrap_with_input(JobOptions options, const Parcel& first);
+// Reads the standard input to its end, and wraps that job, with the messages of the `first`, which has ended.
+[[nodiscard]] Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first);
 
 }  // namespace troth::cli

@@ -6,28 +6,41 @@ namespace {
 
 constexpr std::chrono::milliseconds longest_mail_wait{400};
 
-auto posting(const Json& request) {
-  return [post = Mailbox::Post{request.at("emitted"), request.at("letters"), request.value("from", "")},
+bool are_lasting(Job& job, const Mailbox::Post& post, LastingLetters& lasting) {
+  std::vector<Letter> kept;
+  for (const Letter& letter : post.letters)
+    std::ranges::move(job.mailbox().named(post.is_emitted, letter.name), std::back_inserter(kept));
+  return lasting.count_ready(job.record(), post.is_emitted, kept) == kept.size();
+}
+
+auto posting(const Json& request, LastingLetters& lasting) {
+  return [&lasting,
+          post = Mailbox::Post{request.at("emitted"), request.at("letters"), request.value("from", "")},
           identity = request.value("identity", "")](Job& job) {
     using Door = Mailbox::Door;
     const bool admits = job.takes_mail() && (!post.is_emitted || job.has_identity(identity));
     const Json answer = job.mailbox().post(post, job.ended() ? Door::shut
                                                  : admits    ? Door::open
                                                              : Door::shut_for_now);
+    if (answer.contains("kept") && !are_lasting(job, post, lasting))
+      return std::pair(Json{{"waiting", lasting.problem()}}, false);
     return std::pair(answer, answer.contains("missing") || !answer.contains("waiting"));
   };
 }
 
-auto listing(const Json& request) {
-  return [is_emitted = request.at("emitted").get<bool>(), is_named = request.contains("name"),
+auto listing(const Json& request, LastingLetters& lasting) {
+  return [&lasting, is_emitted = request.at("emitted").get<bool>(), is_named = request.contains("name"),
           name = request.value("name", ""), seen = request.value("after", std::size_t{0})](Job& job) {
     Mailbox& mailbox = job.mailbox();
-    const std::vector<Letter> letters =
+    std::vector<Letter> letters =
         is_named ? mailbox.named(is_emitted, name) : mailbox.after(is_emitted, seen);
-    const Json answer{{"letters", letters},
-                      {"count", mailbox.count(is_emitted)},
-                      {"state", job.state()},
-                      {"error", job.record().error}};
+    // A job that has ended gives the user all that it has.
+    const std::size_t ready =
+        job.ended() ? letters.size() : lasting.count_ready(job.record(), is_emitted, letters);
+    const std::size_t count = ready < letters.size() ? seen + ready : mailbox.count(is_emitted);
+    letters.resize(ready);
+    const Json answer{
+        {"letters", letters}, {"count", count}, {"state", job.state()}, {"error", job.record().error}};
     return std::pair(answer, !letters.empty() || job.ended());
   };
 }
@@ -39,7 +52,8 @@ void MailDesk::take(Job& job, const Json& request, Answer answer) {
               .life = job.record().life,
               .until = request.value("at_once", false) ? Instant() : now() + longest_mail_wait,
               .answer = std::move(answer)};
-  request.at("type") == "post" ? asker.look = posting(request) : asker.look = listing(request);
+  request.at("type") == "post" ? asker.look = posting(request, lasting_)
+                               : asker.look = listing(request, lasting_);
   if (!serve(asker)) askers_.push_back(std::move(asker));
 }
 

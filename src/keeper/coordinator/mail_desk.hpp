@@ -1,6 +1,7 @@
 // Holds the requests of folder/letter.hpp until there is news for them. For the loop's thread only.
 #pragma once
 
+#include "keeper/coordinator/lasting_letters.hpp"
 #include "keeper/coordinator/repairer.hpp"
 
 namespace troth::keeper {
@@ -30,6 +31,7 @@ class MailDesk {
 
   const Leadership& leadership_;
   const Jobs& jobs_;
+  LastingLetters lasting_{leadership_.machine, [this] { leadership_.wake(); }};
   std::vector<Asker> askers_;
 };
 

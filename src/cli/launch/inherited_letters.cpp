@@ -1,0 +1,87 @@
+#include "cli/launch/inherited_letters.hpp"
+
+#include "folder/envelope.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+constexpr std::uint64_t full_batch_bytes = std::uint64_t{64} << 20;
+
+// None if it is damaged.
+std::optional<keeper::Blob> contents_of(const fs::path& envelope) {
+  try {
+    return keeper::read_envelope(envelope, [](std::string_view) { check_interrupt(); });
+  } catch (const keeper::DamagedEnvelope&) {
+    return std::nullopt;
+  }
+}
+
+bool inherit_kind(const std::vector<fs::path>& earlier, const fs::path& own, bool is_emitted) {
+  const fs::path folder = keeper::lasting_envelopes(own, is_emitted);
+  make_durable_folder(folder);
+  std::set<fs::path> taken;
+  std::vector<fs::path> damaged;
+  for (const fs::path& run : earlier) {
+    for (const fs::path& envelope : keeper::read_folder(keeper::lasting_envelopes(run, is_emitted))) {
+      const fs::path name = envelope.filename();
+      if (taken.contains(name)) continue;
+      if (!contents_of(envelope)) {
+        damaged.push_back(envelope);
+        continue;
+      }
+      fs::remove(folder / name);  // an earlier try may have left half of it
+      link_or_copy(envelope, folder / name);
+      fs::last_write_time(folder / name, fs::last_write_time(envelope));
+      taken.insert(name);
+    }
+  }
+  for (const fs::path& name : taken) OpenFile(folder / name, O_RDONLY).sync();
+  OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
+  std::erase_if(damaged, [&](const fs::path& envelope) { return taken.contains(envelope.filename()); });
+  for (const fs::path& envelope : damaged) remark("troth: {} is damaged\n", envelope.string());
+  return damaged.empty();
+}
+
+}  // namespace
+
+bool has_letters(const fs::path& run) {
+  return !keeper::read_folder(keeper::lasting_envelopes(run, false)).empty() ||
+         !keeper::read_folder(keeper::lasting_envelopes(run, true)).empty();
+}
+
+bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) {
+  // A job that still needs a lost message asks for it again.
+  (void)inherit_kind(earlier, own, false);
+  return inherit_kind(earlier, own, true);
+}
+
+std::vector<LetterBatch> letters_of(const fs::path& run) {
+  std::vector<LetterBatch> batches;
+  for (const bool is_emitted : {false, true}) {
+    std::set<std::pair<fs::file_time_type, fs::path>> envelopes;
+    for (const fs::path& envelope : keeper::read_folder(keeper::lasting_envelopes(run, is_emitted)))
+      envelopes.emplace(fs::last_write_time(envelope), envelope);
+    for (std::uint64_t bytes = full_batch_bytes; const auto& dated : envelopes) {
+      const fs::path& envelope = dated.second;
+      if (bytes >= full_batch_bytes || batches.back().letters.size() == keeper::max_letters_in_page) {
+        batches.push_back({is_emitted});
+        bytes = 0;
+      }
+      bytes += fs::file_size(envelope);
+      batches.back().letters.push_back(
+          {envelope.filename(), std::bind_front(keeper::read_envelope, envelope)});
+    }
+  }
+  return batches;
+}
+
+void disown_emitted_inputs(const fs::path& run, const Fingerprint& earlier, keeper::Submission& submission) {
+  std::erase_if(submission.inputs, [&](const auto& input) {
+    const fs::path envelope = keeper::lasting_envelopes(run, true) / fs::path(input.first).filename();
+    return !has_input(earlier, input.first) && fs::is_regular_file(envelope) &&
+           contents_of(envelope).value_or(input.second).hash == input.second.hash;
+  });
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,118 @@
+"""G9 under `troth run` and --resume: no letter is lost or takes a second value."""
+
+import contextlib
+import json
+import shutil
+import signal
+import subprocess
+
+from courier_case import COURIER, SMALL, TROTH, CourierCase, texts_in
+from harness import decay, eventually
+
+RESUME = ("--checkpoint-dir", "saved", "--resume", "study", "--json")
+
+
+class ResumeTest(CourierCase):
+    def begin(self, *steps: str) -> tuple["subprocess.Popen[str]", str]:
+        return self.start_run(*RESUME, "--", COURIER, "script", *steps)
+
+    def stop_after(self, file: str, run: "subprocess.Popen[str]", how: int = signal.SIGTERM) -> None:
+        eventually(f"{file} is written", (self.out / file).exists)
+        run.send_signal(how)
+        self.end_of(run)
+        eventually("nothing of it is left", lambda: not self.processes())
+
+    def finish(self, *steps: str) -> "subprocess.CompletedProcess[str]":
+        run, job = self.begin(*steps)
+        self.tell_last(job, "go")
+        return self.end_of(run)
+
+    def test_letters_outlive_a_cluster_that_had_no_checkpoint(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
+        steps = ("read", "x=1", "go", "unread")
+        run, job = self.begin(*steps)
+        self.tell(job, "unread", "b")
+        self.tell(job, "read", "a")
+        self.stop_after("x", run, signal.SIGKILL)
+        run, job = self.begin(*steps)
+        refused = self.execute(TROTH, "send", "--dir", self.dir, job, "read", "-", input="other")
+        self.assertIn("with other bytes", refused.stderr)
+        self.tell_last(job, "go")
+        ended = self.end_of(run)
+        report = json.loads(ended.stdout)
+        self.assertEqual((report["result"], report["messages"], report["emitted_files"]), ("ab", 3, 1))
+        self.assertNotIn("wrote", ended.stderr)
+        self.assertEqual(list((self.scratch / "saved").iterdir()), [])
+
+    def test_many_files_are_counted_and_written_in_their_order(self) -> None:
+        names = [f"f{number * 37 % 100}" for number in range(70)]
+        steps = (*(f"{name}={name}" for name in names), "go")
+        self.stop_after(names[-1], self.begin(*steps)[0])
+        shutil.rmtree(self.out)
+        ended = self.finish(*steps)
+        self.assertEqual([line.rpartition("/")[2] for line in ended.stderr.splitlines() if "wrote" in line], names)
+        self.assertEqual(json.loads(ended.stdout)["emitted_files"], 70)
+
+    def test_a_file_takes_no_second_value(self) -> None:
+        steps = ("x=first", "go", "x=second")
+        self.stop_after("x", self.begin(*steps)[0])
+        self.assertIn("has other bytes already", self.finish(*steps).stderr)
+        self.assertEqual(texts_in(self.out), {"x": "first"})
+
+    def test_the_result_takes_no_files_place(self) -> None:
+        steps = ("x=first", "y=", "go", "x:result")
+        self.stop_after("y", self.begin(*steps)[0])
+        self.assertEqual(self.finish(*steps).returncode, 1)
+        self.assertEqual(texts_in(self.out), {"x": "result", "x.result": "first", "y": ""})
+
+    def test_a_file_whose_envelope_is_damaged_is_made_again(self) -> None:
+        steps = ("x=1", "y=2", "go")
+        self.stop_after("y", self.begin(*steps)[0])
+        shutil.rmtree(self.out)
+        decay(next(self.scratch.glob("saved/*/*/emitted/x")))
+        self.assertEqual(self.finish(*steps).returncode, 0)
+        self.assertEqual(texts_in(self.out), {"x": "1", "y": "2"})
+
+    def test_an_emitted_file_that_an_argument_names_is_no_new_input(self) -> None:
+        self.out = self.scratch
+        steps = ("go=mesh", "go")
+        self.stop_after("go", self.begin(*steps)[0])
+        self.assertEqual(self.finish(*steps).returncode, 0)
+
+
+class RunTest(CourierCase):
+    def test_asking_for_the_standard_input_drops_no_message(self) -> None:
+        run, job = self.start_run(COURIER, "ask", text="input")
+        self.tell(job, "a", "<")
+        eventually("it starts again", (self.dir / f"receipts/{job}-input.life").exists)
+        self.tell_last(job, "b", ">")
+        self.assert_gives("<input>", self.end_of(run))
+
+    def test_a_file_that_cannot_be_written_costs_only_itself(self) -> None:
+        (self.out / "b/in-the-way").mkdir(parents=True)
+        ended = self.execute(TROTH, "run", *SMALL, "--out", self.out, COURIER, "script", "a=1", "b=2", "c=3", "r:4")
+        self.assertIn("not every emitted file is written: b: ", ended.stderr)
+        self.assertEqual((ended.returncode, texts_in(self.out)), (1, {"a": "1", "c": "3", "r": "4"}))
+
+    def test_so_does_one_that_is_lost(self) -> None:
+        self.up(2)
+        job = self.script("a=1", "b=doomed", "c=3", "r:4")
+        self.wait(job)
+        for copy in [*self.dir.glob("machines/*/kept/*/*"), *self.dir.glob("machines/*/cache/*")]:
+            with contextlib.suppress(FileNotFoundError):
+                if copy.read_bytes().endswith(b"doomed"):
+                    copy.unlink()
+        self.assert_refused("'b'", "result", "--dir", self.dir, job, "--out", self.out)
+        self.assertEqual(texts_in(self.out), {"a": "1", "c": "3", "r": "4"})
+
+    def test_the_result_takes_no_spare_name_of_an_emitted_file(self) -> None:
+        (self.out / "mesh").write_text("input")
+        ended = self.execute(TROTH, "run", *SMALL, "--out", self.out, "--input", "out/mesh", "--",
+                             COURIER, "script", "mesh=first", "mesh.result:second")
+        self.assertEqual((ended.returncode, set(texts_in(self.out).values())), (1, {"input", "first", "second"}))
+
+    def test_a_run_that_will_resume_prints_what_its_tasks_did(self) -> None:
+        run, _ = self.start_run(*RESUME, "--", COURIER, "ask")
+        eventually("it has asked", (self.out / "asked").exists)
+        run.terminate()
+        self.assertIn("about to ask", self.end_of(run).stderr)
