@@ -1,29 +1,34 @@
 #include "folder/emitted_file.hpp"
 
-#include "folder/letter.hpp"
 #include "launch/mail.hpp"
 #include "launch/spared_inputs.hpp"
 
 namespace troth::keeper {
 
 fs::path write_emitted(const fs::path& folder, const std::string& name, const EmittedBytes& bytes,
-                       Unpacked& result, const fs::path& drafts) {
+                       Unpacked& result, const Staging& staging) {
   fs::path target = folder / plain_name(name);
-  make_durable_folder(folder);
+  if (staging.drafts.empty()) make_durable_folder(folder);
   std::unique_ptr<Draft> draft;
   bytes([&] {
-    draft = std::make_unique<Draft>(drafts.empty() ? folder : drafts);
+    draft = std::make_unique<Draft>(staging.drafts.empty() ? folder : staging.drafts);
     return std::bind_front(&Draft::append, draft.get());
   });
   const bool is_input = result.inputs.contains(target);
-  if (is_input || (fs::exists(target) && std::ranges::count(result.files, target) > 0)) {
+  const bool is_spare = result.spare_names.contains(target);
+  if (is_input || is_spare || (fs::exists(target) && std::ranges::count(result.files, target) > 0)) {
     if (has_content(target, draft->blob())) return target;
-    std::set<fs::path> taken;
-    const fs::path wanted = std::exchange(target, launch::spare_name(target, taken));
-    result.spared.push_back(is_input ? launch::spared_message(wanted, target)
-                                     : launch::shared_name_error(name) + ", which is " + target.string());
+    const fs::path wanted = std::exchange(target, launch::spare_name(target, result.spare_names));
+    result.spared.push_back(is_input   ? launch::spared_message(wanted, target)
+                            : is_spare ? fmt::format("{} is the spare name of another file, so {} is {}",
+                                                     wanted.string(), launch::describe_letter(true, name),
+                                                     target.string())
+                                       : launch::shared_name_error(name) + ", which is " + target.string());
   }
-  put_in_place(*draft, target);
+  OpenFile(draft->path(), O_RDONLY).sync();
+  staging.release(draft->path());
+  draft->publish(target);
+  sync_name(target);
   return target;
 }
 

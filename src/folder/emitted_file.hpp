@@ -9,10 +9,9 @@ namespace troth::keeper {
 using EmittedBytes = std::function<void(const std::function<Sink()>& begin)>;
 
 // Writes one, whole and synced, and returns where. It takes the place of none of the result's inputs or
-// files: it gets a spare name instead, and `result.spared` says so. Its draft lies in `drafts`, or else
-// beside it.
+// files: it gets a spare name instead, and `result.spared` says so.
 fs::path write_emitted(const fs::path& folder, const std::string& name, const EmittedBytes& bytes,
-                       Unpacked& result, const fs::path& drafts = {});
+                       Unpacked& result, const Staging& staging = {});
 
 // Adds to `result.spared` if the job has emitted more than the catalog lists, as after a restore.
 void miss_unlisted_files(Unpacked& result, std::size_t listed);

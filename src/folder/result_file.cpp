@@ -77,6 +77,11 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, s
   }
 }
 
+void Staging::release(const fs::path& draft) const {
+  if (std::error_code no_modes; mode) fs::permissions(draft, *mode, no_modes);
+  require_leave();
+}
+
 void ResultReader::append(std::string_view bytes) try {
   if (failure_) return;
   if (!has_header_) {
@@ -136,9 +141,9 @@ void ResultReader::close_file() {
 void ResultReader::next_file() {
   close_file();
   const fs::path folder = result_.files[drafts_.size()].parent_path();
-  make_durable_folder(folder);
+  if (staging_.drafts.empty()) make_durable_folder(folder);
   left_ = sizes_[drafts_.size()];
-  drafts_.emplace_back(draft_folder_.empty() ? folder : draft_folder_).expect_sync();
+  drafts_.emplace_back(staging_.drafts.empty() ? folder : staging_.drafts).expect_sync();
 }
 
 void ResultReader::fill_from_segments(const Filler& filler) const {
@@ -173,8 +178,11 @@ Unpacked ResultReader::publish(const Filler& filler) {
     if (result_.inputs.contains(file)) {
       if (has_content(file, identify(drafts_[index].path()))) continue;
       const fs::path input = std::exchange(file, launch::spare_name(file, taken));
+      result_.spare_names.insert(file);
       result_.spared.push_back(launch::spared_message(input, file));
     }
+    staging_.release(drafts_[index].path());
+    if (!last_in_folder.contains(file.parent_path())) make_durable_folder(file.parent_path());
     drafts_[index].publish_private(file);
     last_in_folder[file.parent_path()] = file;
   }

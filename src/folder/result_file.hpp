@@ -31,18 +31,29 @@ struct Unpacked {
   std::string text;
   std::vector<fs::path> files;
   JobInputs inputs;
-  Names spared;      // a message for each file that is not under its own name
+  Names spared;  // a message for each file that is not under its own name
+  std::set<fs::path> spare_names;
   std::string life;  // of its job, or ""
   std::size_t emitted_files = 0;
+};
+
+// How files wait for their names.
+struct Staging {
+  fs::path drafts;                              // or else each lies beside its file
+  std::function<void()> require_leave = [] {};  // throws if the user's folder may no longer be changed
+  std::optional<fs::perms> mode{};              // or else that of any new file
+
+  // The last step before a rename.
+  void release(const fs::path& draft) const;
 };
 
 // Takes a result apart as it arrives, so that it needs no room but its files' own. Those get their names only
 // at publish(), once all are synced, and are removed if it never comes.
 class ResultReader {
  public:
-  // Without a `folder` it keeps only the text. The drafts lie beside their files, or else in `drafts`.
-  explicit ResultReader(std::optional<fs::path> folder, fs::path drafts = {})
-      : folder_(std::move(folder)), draft_folder_(std::move(drafts)) {}
+  // Without a `folder` it keeps only the text.
+  explicit ResultReader(std::optional<fs::path> folder, Staging staging = {})
+      : folder_(std::move(folder)), staging_(std::move(staging)) {}
 
   // Throws nothing, since the bytes may yet turn out to be damaged. publish() throws what went wrong.
   void append(std::string_view bytes);
@@ -56,7 +67,7 @@ class ResultReader {
   void fill_from_segments(const Filler& filler) const;
 
   std::optional<fs::path> folder_;
-  fs::path draft_folder_;
+  Staging staging_;
   std::string line_;
   bool has_header_ = false;
   std::vector<std::uint64_t> sizes_;  // of result_.files

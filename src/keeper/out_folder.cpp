@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <thread>
+
 #include "folder/emitted_file.hpp"
 #include "folder/letter.hpp"
 #include "launch/mail.hpp"
@@ -13,6 +15,9 @@ namespace {
 constexpr std::size_t segments_filled_at_once = 64;
 constexpr std::uint64_t read_back_bytes = 8 << 20;  // at each opening of a file
 constexpr std::size_t most_clashes_named = 10;      // the catalog keeps the message
+constexpr std::chrono::seconds lease_renewal{1};
+constexpr std::chrono::seconds unanswered_lease_patience{30};
+constexpr std::chrono::milliseconds out_retry_pause{200};
 
 void read_sound_copy(BlobStore& blobs, const Blob& blob, const Sink& sink) {
   const std::optional<fs::path> file = blobs.find(blob);
@@ -66,9 +71,85 @@ void read_back(const fs::path& file, std::span<const launch::Extent> extents) {
   }
 }
 
-void read_emitted(const Caller& caller, const Letter& file, const std::function<Sink()>& begin) {
-  if (!read_letter(caller, file, begin))
-    throw std::runtime_error("no machine gave " + launch::describe_letter(true, file.name));
+// What one try asks of the coordinator that ordered it. Each call throws a Refusal once it is not wanted.
+class OutOrder {
+ public:
+  OutOrder(const Caller& caller, const Json& request) : caller_(caller), request_(request) {}
+
+  void require_lease() {
+    if (leased_at_ && now() < *leased_at_ + lease_renewal) return;
+    for (leased_at_.reset(); !leased_at_ || now() > *leased_at_ + out_lease - lease_renewal;) {
+      leased_at_ = now();
+      if (ask("wait", {{"current", true}}).value("out_token", "") != request_.at("token").get<std::string>())
+        throw Refusal("the order has been withdrawn");
+    }
+  }
+
+  [[nodiscard]] std::vector<Letter> emitted_files(Json which) const {
+    which.update({{"emitted", true}, {"at_once", true}});
+    return ask("letters", which).at("letters");
+  }
+
+  // Waits for a holder that is away. Throws NoCopy if there is none to wait for.
+  void read(Letter file, const std::function<Sink()>& begin) {
+    for (bool is_fresh = false; !read_letter(caller_, file, begin); is_fresh = true) {
+      if (is_fresh && file.may_be_lost) throw NoCopy(file.blob.hash);
+      if (is_fresh) std::this_thread::sleep_for(out_retry_pause);
+      require_lease();
+      file = emitted_files({{"name", file.name}}).at(0);
+    }
+  }
+
+ private:
+  [[nodiscard]] Json ask(const std::string& type, Json question) const {
+    question.update({{"job", request_.at("job")}, {"life", request_.at("life")}});
+    for (const Instant deadline = now() + unanswered_lease_patience; now() < deadline;
+         std::this_thread::sleep_for(out_retry_pause)) {
+      Json answer = caller_.call(request_.at("coordinator"), type, question);
+      if (answer.contains("redirect")) break;
+      if (!answer.contains("again")) return answer;
+    }
+    throw Refusal("the coordinator has changed, or cannot reach the catalog");
+  }
+
+  const Caller& caller_;
+  const Json& request_;
+  std::optional<Instant> leased_at_;
+};
+
+// A file that is lost costs only itself.
+void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging& staging, Unpacked& result) {
+  std::size_t listed = 0;
+  for (std::vector<Letter> files; !(files = order.emitted_files({{"after", listed}})).empty();
+       listed += files.size()) {
+    for (const Letter& file : files) {
+      try {
+        write_emitted(folder, file.name, std::bind_front(&OutOrder::read, &order, file), result, staging);
+      } catch (const NoCopy&) {
+        result.spared.push_back(lost_letter_error(true, file.name));
+      }
+    }
+  }
+  miss_unlisted_files(result, listed);
+}
+
+// The cluster's own faults pass. A folder's may not, and nobody can fetch the result until the job is done.
+Json seconds_to_bear(const std::exception& error) {
+  if (dynamic_cast<const NetworkError*>(&error) != nullptr || dynamic_cast<const Refusal*>(&error) != nullptr)
+    return nullptr;
+  const auto* const failure = dynamic_cast<const std::system_error*>(&error);
+  switch (failure != nullptr ? failure->code().value() : EINVAL) {
+    case EINVAL:
+    case EEXIST:
+    case EISDIR:
+    case ENOTDIR:
+    case ENAMETOOLONG:
+      return 0;
+    case ENOENT:  // which is likelier deleted than being mounted again
+      return 15;
+    default:
+      return 60;
+  }
 }
 
 std::string list_clashes(Names spared) {
@@ -83,24 +164,38 @@ std::string list_clashes(Names spared) {
 
 Json write_out(Machine& machine, const Json& request) {
   const fs::path folder = request.at("folder").get<std::string>();
-  const fs::path drafts = folder / plain_name(".troth-" + request.at("life").get<std::string>());
-  const std::shared_ptr<void> ending(nullptr, [&](void*) { ::rmdir(drafts.c_str()); });
+  const fs::path tries = folder / plain_name(".troth-" + request.at("life").get<std::string>());
+  if (!request.contains("token")) {
+    discard(tries);
+    std::error_code unknown;
+    return {{"swept", !fs::exists(tries, unknown) && !unknown}};
+  }
+  OutOrder order(machine.caller, request);
+  Staging staging{tries / plain_name(request["token"]), [&order] { order.require_lease(); }};
+  if (!request.at("mode").is_null()) staging.mode = request["mode"].get<fs::perms>();
+  const std::shared_ptr<void> ending(nullptr, [&](void*) {
+    discard(staging.drafts);
+    ::rmdir(tries.c_str());
+  });
   try {
-    discard(drafts);  // an earlier try then has nothing to give a name to, if it is still going on
-    fs::create_directory(drafts);
-    ResultReader reader(folder, drafts);
+    OutOrder(order).require_lease();  // so that a late request makes no folder. That lease is not used.
+    fs::create_directory(tries);
+    fs::create_directory(staging.drafts);
+    order.require_lease();
+    for (const fs::path& other : read_folder(tries)) {
+      if (other != staging.drafts) fs::remove_all(other);
+    }
+    ResultReader reader(folder, staging);
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
-    for (const Letter& file : request.at("emitted").get<std::vector<Letter>>())
-      write_emitted(folder, file.name, std::bind_front(read_emitted, machine.caller, file), result, drafts);
-    miss_unlisted_files(result, request["emitted"].size());
+    write_emitted_files(order, folder, staging, result);
     return {{"written", true}, {"error", list_clashes(result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());
     log_line(text);
-    return {{"written", false}, {"error", text + "; `troth result` fetches them"}};
+    return {{"written", false}, {"error", text}, {"patience_seconds", seconds_to_bear(error)}};
   }
 }
 

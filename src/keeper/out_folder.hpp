@@ -1,16 +1,24 @@
 // Writing a result's files to a folder that the machines share. A holder of the head makes a draft of each.
 // Holders of the segments fill those, and when all have, each reads its own bytes back. Only then do the
 // files get their names.
+//
+// A try that is no longer wanted names no file, for two reasons. Just before each rename it must have a lease
+// from the coordinator. And its drafts lie in .troth-LIFE/TOKEN, which exists before its first lease, and
+// which a later try or the job's end removes.
 #pragma once
 
 #include "keeper/machine.hpp"
 
 namespace troth::keeper {
 
-// The request "write_out". Its answer says whether the files are "written", and has an "error" or "".
+inline constexpr std::chrono::seconds out_lease{5};  // from when it was asked for
+
+// The request "write_out". Its answer says whether the files are "written", and has an "error" or "". After a
+// failure, "patience_seconds" says for how long further tries are worth making, and is null if there is no
+// end to that. A request with no "token" only removes the job's drafts, and is told whether they are "swept".
 [[nodiscard]] Json write_out(Machine& machine, const Json& request);
 
-// The request "fill_out", which the first makes of a segment's holder.
+// The request "fill_out", which the first makes of a segment's holder. It writes only to drafts that exist.
 void fill_out(Machine& machine, Connection& asker, const Json& request);
 
 }  // namespace troth::keeper

@@ -72,6 +72,7 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
       leadership,
       BlobReplicator::Charge{
           id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
+  if (!accepted) record_.accepted_by_copy = name_of_copy(leadership.machine);
   resumes_finishing_ = !record_.result_figures.is_null();
   looks_until_ = now() + sighting_patience;
   std::string stopped_because;
@@ -215,12 +216,18 @@ void Job::look_where_sighted(const Sighting& sighting) {
   result_->advance();
 }
 
+Delivery& Job::delivery() {
+  if (!delivery_)
+    delivery_ = std::make_unique<Delivery>(leadership_, record_, std::bind_front(&Job::save, this));
+  return *delivery_;
+}
+
 // Requires: the result is secure.
 void Job::end_with_result(Json figures) {
   if (!record_.submission.out.empty()) {
-    if (!delivery_) delivery_ = std::make_unique<Delivery>(leadership_);
-    figures["out"] = delivery_->advance(record_, *result_, mailbox());
-    if (figures["out"].is_null()) return set_waiting("writing its files to " + record_.submission.out);
+    const std::uint64_t files = figures.value("result_files", std::uint64_t{0}) + count_letters(true);
+    figures["out"] = delivery().advance(*result_, files);
+    if (figures["out"].is_null()) return set_waiting(delivery_->describe());
   }
   record_.figures = std::move(figures);
   record_.copies = result_->at(record_.result.hash).copies();
@@ -406,10 +413,16 @@ void Job::end(const std::string& state, const std::string& error) {
   published_crew_.reset();
   record_.checkpointed_on = checkpointed_on_ = Names();
   placement_ = Placement(0, false, {});
-  save([this] {
-    inputs_.reset();
-    for (const std::string_view prefix : job_prefixes) publish(prefix, nullptr);
-  });
+  const auto record_end = [this] {
+    save([this] {
+      inputs_.reset();
+      delivery_.reset();
+      for (const std::string_view prefix : job_prefixes) publish(prefix, nullptr);
+    });
+  };
+  if (record_.out_writers.empty()) return record_end();
+  waiting_ = "removing its drafts from " + record_.submission.out;
+  delivery().call_off(record_end);
 }
 
 double Job::seconds() const { return std::chrono::duration<double>(now() - submitted_at_).count(); }
@@ -510,6 +523,7 @@ Json Job::summary() const {
   summary["waiting"] = waiting_;
   summary["waits_for"] = waits_for_;
   summary["held"] = saved_.held;
+  if (delivery_) summary["out_token"] = delivery_->token();
   if (const Job* const source = current_ ? nullptr : awaited_source()) {
     const std::string& id = source->saved_.submission.id;
     const std::string problem = source->result_ ? source->result_->problem() : "";

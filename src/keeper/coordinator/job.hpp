@@ -119,6 +119,7 @@ class Job {
   void keep_result(const Blob& result, const std::vector<Blob>& segments);
   void look_where_sighted(const Sighting& sighting);
   void end_with_result(Json figures);
+  [[nodiscard]] Delivery& delivery();
   void resume_finishing();
   [[nodiscard]] bool seeks_result();
   [[nodiscard]] Json final_figures() const;

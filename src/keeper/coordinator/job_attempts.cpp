@@ -430,6 +430,7 @@ void Job::stop(const std::string& reason, bool gave_way) {
   if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->run.order().token);
   current_.reset();
   result_.reset();
+  delivery_.reset();
   mover_.reset();
   sheltered_version_ = 0;
   shelters_at_ = now() + tick_period;  // the next attempt usually begins first
