@@ -103,15 +103,16 @@ void Dispatcher::take_requests(const Json& message, const fs::path& folder) {
         request_advance();
       });
   intake_.post([bundles = folder_, offered = message.at("requests").get<std::vector<launch::GroupRequest>>(),
-                folder, then] {
+                libraries = message.at("libraries").get<launch::LibraryCopies>(), folder, then] {
     std::vector<GroupPlan::Request> requests;
     std::map<std::string, Blob> values;
     try {
       for (const launch::GroupRequest& each : offered) {
         if (!values.contains(each.values))
           values[each.values] = bundles.take(folder / plain_name(each.values));
-        requests.push_back(
-            {each.serial, {bundles.take(folder / plain_name(each.tasks)), values[each.values]}, each.share});
+        requests.push_back({each.serial,
+                            {bundles.take(folder / plain_name(each.tasks)), values[each.values], libraries},
+                            each.share});
       }
       then(requests, std::string());
     } catch (const std::exception& error) {

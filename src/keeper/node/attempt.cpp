@@ -288,7 +288,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain({Trouble::ungrouped, message.at("error")});
   } else if (type == "groups" || (type == "done" && !order_.bundles.empty())) {
     domain.progress.parts.include(message.value("parts", launch::PartProgress()));
-    events_.on_groups(message, prepared_->folder / "result");
+    on_groups(message);
   } else if (type == "done") {
     on_done(message);
   } else if (type == "mail") {
@@ -298,16 +298,26 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   }
 }
 
+// A group's result is audited as a job's is.
+void Attempt::on_groups(const Json& message) {
+  const fs::path folder = prepared_->folder / "result";
+  if (!order_.bundles.empty()) return events_.on_groups(message, folder);
+  clear_to_leave([this, requests = message.at("requests"), folder](const launch::LibraryCopies& libraries) {
+    events_.on_groups({{"requests", requests}, {"libraries", libraries}}, folder);
+  });
+}
+
 void Attempt::on_mail(const Domain& domain, const Json& message) {
   const auto tell = [this](std::uint32_t index, const Json& answer) {
     const Domain& asker = domains_.at(index - domains_.front().slot.domain);
     if (asker.process) asker.process->send(answer);
   };
   if (!mail_) {
-    mail_.emplace(machine_,
-                  MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_,
-                                      auditor(Occasion::checkpoint), over_},
-                  AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this)});
+    mail_.emplace(
+        machine_,
+        MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_, over_},
+        AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this),
+                            std::bind_front(&Attempt::clear_to_leave, this)});
   }
   if (!spoiled()) mail_->take(domain.slot.domain, message.at("requests"));
 }
@@ -486,11 +496,37 @@ std::function<Verdict()> Attempt::auditor(Occasion occasion) const {
 void Attempt::audit(Occasion occasion, const Action& then) {
   if (position_ >= order_.working) return then();
   ++audits_;
-  in_background([audit = auditor(occasion), conclude = lifetime_.bind([this, then](const Verdict& verdict) {
+  const auto conclude = [this, then](const Verdict& verdict) {
     report(verdict);
     if (--audits_ == 0) report(held_);
     then();
-  })] { conclude(audit()); });
+  };
+  lifetime_.offload(auditor(occasion), conclude, [conclude](const std::string& error) {
+    conclude({Trouble::damaged, "its copies could not be checked: " + error});
+  });
+}
+
+// A program of an earlier release answers for no promises, and lists no libraries.
+void Attempt::check_here(const AttemptAudit::Then& then) {
+  const auto is_in_doubt = [this] { return spoiled() || held_.trouble != Trouble::none || salvage_; };
+  if (is_in_doubt()) return then(std::nullopt);
+  const auto on_answers = [this, then, is_in_doubt](const Json& answers) {
+    launch::LibraryCopies libraries;
+    for (const Json& answer : answers) {
+      if (answer.contains("silent")) return then(std::nullopt);
+      std::ranges::move(answer.value("libraries", launch::LibraryCopies()), std::back_inserter(libraries));
+    }
+    audit(Occasion::checkpoint, [=] { then(is_in_doubt() ? AttemptAudit::Outcome() : libraries); });
+  };
+  ask({{"libraries", true}, {"promises", Json::array()}}, usual_timeout, lifetime_.bind(on_answers));
+}
+
+void Attempt::clear_to_leave(std::function<void(const launch::LibraryCopies&)> then) {
+  audit_of_all_.await_all([this, then = std::move(then)](const launch::LibraryCopies& libraries) {
+    if (const std::string conflict = launch::library_conflict(libraries); !conflict.empty())
+      return complain({Trouble::failed, conflict});
+    if (!salvage_) then(libraries);
+  });
 }
 
 // main() may take any time before it calls troth::run, but not much longer here than it took elsewhere.

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "keeper/monitor/activity.hpp"
+#include "keeper/node/attempt_audit.hpp"
 #include "keeper/node/attempt_mail.hpp"
 #include "keeper/node/checkpoint_copier.hpp"
 #include "keeper/node/launcher.hpp"
@@ -95,6 +96,7 @@ class Attempt {
   void on_restore_failed(const Domain& domain, const Json& message);
   void on_unreachable(Domain& domain, std::uint32_t other);
   void accuse(const std::string& other, Duration silence);
+  void on_groups(const Json& message);
   void on_mail(const Domain& domain, const Json& message);
   void on_done(const Json& message);
   void on_answer(const Domain& domain, Json answer);
@@ -104,6 +106,10 @@ class Attempt {
   void report(Verdict verdict);
   // Checks the files again. Unless it is for a checkpoint, the logs are complete by `then` too.
   void audit(Occasion occasion, const Action& then);
+  // This machine's part of an AttemptAudit.
+  void check_here(const AttemptAudit::Then& then);
+  // Calls `then` once what the attempt has computed so far may leave it.
+  void clear_to_leave(std::function<void(const launch::LibraryCopies&)> then);
   // Does the checking, off the loop.
   [[nodiscard]] std::function<Verdict()> auditor(Occasion occasion) const;
   // Whether nothing that this machine has done in the attempt may count.
@@ -123,6 +129,8 @@ class Attempt {
   std::optional<CheckpointCopier> copier_;
   std::optional<AttemptMail> mail_;
   Sampler sampler_;
+  AttemptAudit audit_of_all_{machine_, order_, position_, address_of_,
+                             std::bind_front(&Attempt::check_here, this)};
 
   std::shared_ptr<Prepared> prepared_;
   Layout layout_;

@@ -37,7 +37,9 @@ void AttemptMail::emit_next() {
     emit_next();
   });
   const auto on_wait = lifetime_.bind([this](const std::string& why) { delay_ = why; });
-  in_background([carrier = carrier_, batch, on_wait, then] { then(carrier->emit(batch, on_wait)); });
+  events_.clear_to_leave([carrier = carrier_, batch, on_wait, then](const launch::LibraryCopies&) {
+    in_background([=] { then(carrier->emit(batch, on_wait)); });
+  });
 }
 
 void AttemptMail::fetch_next() {

@@ -11,6 +11,7 @@ class AttemptMail {
   struct Events {
     std::function<void(std::uint32_t domain, const Json&)> tell;
     std::function<void(Verdict)> complain;
+    std::function<void(std::function<void(const launch::LibraryCopies&)>)> clear_to_leave;
   };
 
   // Requires: it is destroyed no later than the charge is over.

@@ -51,10 +51,8 @@ Blob MailCarrier::take_into_cache(const Errand& file) const {
 }
 
 Verdict MailCarrier::emit(std::vector<Errand> files, const std::function<void(std::string)>& on_wait) try {
-  std::future<Verdict> audit = std::async(std::launch::async, charge_.audit);
   std::vector<Letter> letters;
   for (const Errand& file : files) letters.push_back({file.letter.name, take_into_cache(file)});
-  if (Verdict verdict = audit.get(); verdict.trouble != Trouble::none) return verdict;
   const Json request{
       {"emitted", true}, {"letters", letters}, {"from", machine_.self.name}, {"identity", charge_.identity}};
   std::optional<Json> answer;

@@ -21,7 +21,6 @@ class MailCarrier {
     std::string life;
     std::string identity;                // of the nodes
     std::shared_ptr<Prepared> prepared;  // has their folder
-    std::function<Verdict()> audit;      // of their program
     std::shared_ptr<const std::atomic<bool>> over;
   };
 
