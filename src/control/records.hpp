@@ -330,7 +330,7 @@ struct Order {
   std::string stopped_because;  // between attempts, for each keeper's EventLog
   bool gave_way = false;        // that was no failure
   bool is_trunk = false;        // it may have groups
-  bool has_emitted = false;     // in an earlier attempt
+  bool has_mail = false;        // from before this attempt
   std::uint32_t job_width = 1;  // as in a Launch
   // These four are for a group, whose order each machine makes for itself.
   Names bundles;                          // as in a Launch
@@ -339,7 +339,7 @@ struct Order {
   launch::LibraryCopies trunk_libraries;  // with which its arguments were computed
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_emitted)
+           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

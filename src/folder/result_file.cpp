@@ -38,7 +38,7 @@ std::string segment_line(const Order& order) {
   return launch::annex_line("segment", order.submission.id, order.life, {{"token", order.token}});
 }
 
-void pack_result(const Order& order, const Json& done, const fs::path& folder, std::size_t emitted_files,
+void pack_result(const Order& order, const Json& done, const fs::path& folder, const ResultMail& mail,
                  const Sink& sink) {
   // A program that was built with an earlier version states no checksums.
   std::vector<std::pair<fs::path, Blob>> pieces;
@@ -49,10 +49,12 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, s
   Json header{{"format", format_version},
               {"job", order.submission.id},
               {"life", order.life},
-              {"inputs", list_inputs(order.submission)},
+              {"mail", mail},
               {"text_bytes", add(done.at("text_file"), done.value("text_blob", Blob()))},
               {"files", Json::array()}};
-  if (emitted_files != 0) header["files_emitted"] = emitted_files;
+  // An earlier release did not note where a job's files came from.
+  if (!order.submission.origins.empty()) header["inputs"] = list_inputs(order.submission);
+  if (!mail.emitted.empty()) header["files_emitted"] = mail.emitted.size();
   for (const Json& file : done.value("files", Json::array()))
     header["files"].push_back(
         {{"name", file.at("name")}, {"bytes", add(file.at("path"), file.value("blob", Blob()))}});
@@ -114,8 +116,9 @@ void ResultReader::read_header() {
   left_ = header.at("text_bytes");
   result_.life = header.value("life", "");
   result_.emitted_files = header.value("files_emitted", std::size_t{0});
+  if (header.contains("mail")) result_.mail = header["mail"].get<ResultMail>();
   if (!folder_) return;
-  result_.inputs = JobInputs(header.value("inputs", Json::array()));
+  result_.inputs = header.contains("inputs") ? JobInputs(header["inputs"]) : JobInputs::unknown();
   std::set<fs::path> taken;
   for (const Json& entry : header.at("files")) {
     fs::path target = *folder_;

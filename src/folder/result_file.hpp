@@ -1,11 +1,11 @@
 // A job's result has a *head*, which is one file: a line of JSON, then the text, then each of its files.
 //
 //   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...],
-//    "inputs": INPUTS, "files_emitted": N}
+//    "inputs": INPUTS, "files_emitted": N, "mail": {"emitted": {NAME: HASH, ...}, "sent": {...}}}
 //
-// launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack.
-// The count of emitted files is left out if it is 0. No key may sort before "files", by which a head is
-// known.
+// launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack,
+// as they do "mail". The count of emitted files is left out if it is 0. No key may sort before "files", by
+// which a head is known.
 //
 // For a small result that is all. In a large one, each domain writes the pieces that it has to a *segment*,
 // which is an annex. The head then has format 2, "segments": [BLOB, ...], and its attempt's "token", which
@@ -20,11 +20,19 @@
 
 namespace troth::keeper {
 
+// The hashes of a job's letters when its result was made, by name. A life can have other letters too: those
+// that were never confirmed, and those of a past that a restored catalog has lost.
+struct ResultMail {
+  std::map<std::string, std::string> emitted;
+  std::map<std::string, std::string> sent;
+};
+TROTH_JSON(ResultMail, emitted, sent)
+
 // The first line of each segment that the attempt writes.
 [[nodiscard]] std::string segment_line(const Order& order);
 
 // `done` is the node's message, whose files are in `folder`. Throws if one is not as the message says.
-void pack_result(const Order& order, const Json& done, const fs::path& folder, std::size_t emitted_files,
+void pack_result(const Order& order, const Json& done, const fs::path& folder, const ResultMail& mail,
                  const Sink& sink);
 
 struct Unpacked {
@@ -35,6 +43,7 @@ struct Unpacked {
   std::set<fs::path> spare_names;
   std::string life;  // of its job, or ""
   std::size_t emitted_files = 0;
+  std::optional<ResultMail> mail;
 };
 
 // How files wait for their names.

@@ -262,16 +262,17 @@ bool Job::seeks_result() {
   const Sighting sighting = leadership_.sight_result(record_.life, "");
   // Once it is wanted, machines no longer report it.
   if (!sighting.machines.empty() &&
-      (!result_ || (result_->is_lost() && record_.result.hash != sighting.result.blob.hash))) {
+      (!found_ || (result_->is_lost() && record_.result.hash != sighting.result.blob.hash))) {
     keep_result(sighting.result.blob, sighting.result.segments);
-    found_files_ = sighting.result.result_files;
+    found_ = std::make_unique<FoundResult>(leadership_, mailbox(), sighting.result);
   }
-  if (result_) {
+  if (found_) {
     look_where_sighted(sighting);
     if (result_->secure()) {
       Json figures = spent_figures();
-      figures["result_files"] = found_files_;
-      end_with_result(std::move(figures));
+      figures["result_files"] = found_->count_files();
+      if (const auto objection = found_->objection(result_->at(record_.result.hash).copies()))
+        objection->empty() ? end_with_result(std::move(figures)) : end("failed", *objection);
       return true;
     }
     waiting_ = "its result has been found, and needs two copies";
@@ -408,6 +409,7 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.held = false;
   current_.reset();
   mover_.reset();
+  found_.reset();
   delivery_.reset();
   crew_ = {};
   published_crew_.reset();

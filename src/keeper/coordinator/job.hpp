@@ -13,6 +13,7 @@
 
 #include "keeper/coordinator/delivery.hpp"
 #include "keeper/coordinator/final_cut.hpp"
+#include "keeper/coordinator/found_result.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_crew.hpp"
 #include "keeper/coordinator/job_progress.hpp"
@@ -45,7 +46,7 @@ class Job {
   [[nodiscard]] std::size_t count_letters(bool emitted) const {
     return mailbox_ ? mailbox_->count(emitted) : 0;
   }
-  [[nodiscard]] bool takes_mail() const { return !has_ended(record_.state); }
+  [[nodiscard]] bool takes_mail() const { return !has_ended(record_.state) && !found_; }
   // Whether nodes of that build and arithmetic are the ones whose work counts.
   [[nodiscard]] bool has_identity(const std::string& identity) const {
     return identity == (current_ ? current_->identity : record_.identity);
@@ -221,14 +222,14 @@ class Job {
   const bool inherited_;  // from the catalog
   unsigned writes_ = 0;
   Instant saved_at_;
-  Instant looks_until_;            // for a result that an earlier reign named
-  std::uint64_t found_files_ = 0;  // in a result that an earlier reign made
+  Instant looks_until_;  // for a result that an earlier reign named
   Instant submitted_at_;
   Lifetime lifetime_;
   std::unique_ptr<BlobReplicator> inputs_;
   std::unique_ptr<KeptFiles> result_;      // its head and segments
   std::unique_ptr<Delivery> delivery_;     // of that
   std::unique_ptr<Mailbox> mailbox_;       // null until it is used
+  std::unique_ptr<FoundResult> found_;     // if `result_` is one that the catalog had lost
   std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
   std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
   std::uint64_t sheltered_version_ = 0;    // of the roster

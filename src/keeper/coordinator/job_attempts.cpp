@@ -69,7 +69,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   Order order = idle_order();
   order.machines = std::move(choice.machines);
   order.working = choice.working;
-  order.has_emitted = count_letters(true) > 0;
+  order.has_mail = count_letters(false) + count_letters(true) > 0;
   order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists());
   if (crew_.exists()) order.job_width = static_cast<std::uint32_t>(crew_.record()->boots.size());
   for (const std::string& name : order.machines)
@@ -79,6 +79,8 @@ void Job::begin_attempt(Placement::Choice choice) {
   }
   up_when_missed_.reset();
   restarts_.note_attempt();
+  found_.reset();
+  delivery_.reset();
   mover_.reset();
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped

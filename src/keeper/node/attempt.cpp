@@ -427,11 +427,11 @@ void Attempt::on_done(const Json& message) {
       if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
       if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
       figures["result_files"] = message.value("files", Json::array()).size();
-      MailCarrier mail(machine, {.job = order.submission.id, .life = order.life, .over = over});
-      const std::size_t emitted =
-          order.has_emitted || message.value("may_have_emitted", false) ? mail.count_emitted() : 0;
+      MailCarrier carrier(machine, {.job = order.submission.id, .life = order.life, .over = over});
+      const ResultMail mail =
+          order.has_mail || message.value("may_have_emitted", false) ? carrier.list_all() : ResultMail();
       const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, emitted, sink); });
+          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, mail, sink); });
       then(result, figures, "");
     } catch (const std::exception& error) {
       then(Blob{}, Json(), std::string(error.what()));

@@ -115,11 +115,20 @@ std::optional<Json> MailCarrier::await_messages(std::size_t seen) {
   return ask_coordinator("letters", {{"emitted", false}, {"after", seen}});
 }
 
-std::size_t MailCarrier::count_emitted() {
-  const std::optional<Json> answer =
-      ask_coordinator("letters", {{"emitted", true}, {"name", ""}, {"at_once", true}});
-  if (!answer) throw std::runtime_error("the attempt is over");
-  return answer->at("count");
+ResultMail MailCarrier::list_all() {
+  ResultMail mail;
+  for (const bool is_emitted : {false, true}) {
+    auto& hashes = is_emitted ? mail.emitted : mail.sent;
+    for (std::size_t count = SIZE_MAX; hashes.size() < count;) {
+      const std::optional<Json> answer =
+          ask_coordinator("letters", {{"emitted", is_emitted}, {"after", hashes.size()}, {"at_once", true}});
+      if (!answer) throw std::runtime_error("the attempt is over");
+      for (const Letter& letter : answer->at("letters").get<std::vector<Letter>>())
+        hashes[letter.name] = letter.blob.hash;
+      count = answer->at("count");
+    }
+  }
+  return mail;
 }
 
 }  // namespace troth::keeper

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "folder/letter.hpp"
+#include "folder/result_file.hpp"
 #include "keeper/node/launcher.hpp"
 
 namespace troth::keeper {
@@ -32,7 +33,7 @@ class MailCarrier {
   // The coordinator's answer for the messages after the first `seen`. None once the attempt is over.
   [[nodiscard]] std::optional<Json> await_messages(std::size_t seen);
   // Of all the job's attempts. Throws once this one is over.
-  [[nodiscard]] std::size_t count_emitted();
+  [[nodiscard]] ResultMail list_all();
 
  private:
   [[nodiscard]] std::optional<Json> ask_coordinator(const std::string& type, Json request);

@@ -1,0 +1,162 @@
+#include "cli/stored_files.hpp"
+
+#include "cli/receipts.hpp"
+#include "folder/emitted_file.hpp"
+#include "folder/leftovers.hpp"
+#include "folder/letter.hpp"
+#include "folder/set_aside.hpp"
+#include "launch/mail.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+// The copies of one life's emitted files.
+class StoredFiles {
+ public:
+  // `life` may be "", unless the folders know several of that id.
+  StoredFiles(const fs::path& dir, std::string id, std::string life)
+      : id_(std::move(id)), life_(std::move(life)) {
+    const std::vector<fs::path> keepers = stored_keepers(dir);
+    for (const fs::path& folder : keepers) {
+      keeper::Deletions noted = keeper::read_deletions(folder / keeper::deletions_file);
+      deleted_.add(noted.lives);
+      disowned_.merge(noted.superseded_results);
+      disowned_.insert(noted.old_results.begin(), noted.old_results.end());
+    }
+    for (const bool is_named = !life_.empty(); const fs::path& folder : keepers) {
+      for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder)) {
+        for (const fs::path& file : keeper::list_folder(node)) add(folder, file, is_named);
+      }
+    }
+  }
+
+  using Hashes = std::map<std::string, std::string>;  // by name
+
+  // Throws if they are of two pasts.
+  [[nodiscard]] Hashes confirmed() const {
+    Hashes hashes;
+    for (const auto& [hash, file] : files_) {
+      if (!file.is_confirmed || disowned_.contains(hash)) continue;
+      // A name can be believed only in a sound copy.
+      const std::optional<fs::path> copy = sound_copy(hash);
+      if (!copy) continue;
+      const std::string name = keeper::header_of_kept(*copy).at("name");
+      if (hashes.emplace(name, hash).second) continue;
+      throw std::runtime_error(
+          fmt::format("these folders have {} of job {} with two contents, and only a running cluster knows "
+                      "which stands",
+                      launch::describe_letter(true, name), id_));
+    }
+    return hashes;
+  }
+
+  // Returns how many it wrote.
+  std::size_t write(const Hashes& hashes, const fs::path& out, keeper::Unpacked& result) const {
+    std::size_t written = 0;
+    for (const auto& [name, hash] : hashes) {
+      const std::optional<fs::path> copy = sound_copy(hash);
+      if (!copy) continue;
+      const std::size_t line_bytes = keeper::letter_line(id_, life_, true, name).size();
+      const auto read = [&](const auto& begin) {
+        keeper::read_chunks(*copy, keeper::skipping(line_bytes, begin()));
+      };
+      remark("wrote {}\n", write_emitted(out, name, read, result).string());
+      ++written;
+    }
+    return written;
+  }
+
+ private:
+  struct File {
+    std::string name;
+    std::vector<fs::path> copies;
+    bool is_confirmed = false;
+  };
+
+  void add(const fs::path& folder, const fs::path& copy, bool is_named) {
+    const Json line = copy.stem() == id_ ? keeper::header_of_kept(copy) : Json();
+    if (line.is_null() || line.value("annex", "") != keeper::emitted_annex) return;
+    const std::string life = line.at("life");
+    if (deleted_.contains(life) || (is_named && life != life_)) return;
+    if (!life_.empty() && life != life_) {
+      throw std::runtime_error(
+          fmt::format("two jobs named {0} have emitted files; give {0}@{1} or {0}@{2}", id_, life_, life));
+    }
+    life_ = life;
+    File& file = files_[copy.extension().string().substr(1)];
+    file.name = line.value("name", "");
+    file.copies.push_back(copy);
+    file.is_confirmed = file.is_confirmed || !keeper::is_provisional(folder, copy.filename());
+  }
+
+  [[nodiscard]] std::optional<fs::path> sound_copy(const std::string& hash) const {
+    const auto file = files_.find(hash);
+    if (file == files_.end()) return std::nullopt;
+    const std::vector<fs::path>& copies = file->second.copies;
+    if (const auto copy = std::ranges::find_if(copies, is_sound); copy != copies.end()) return *copy;
+    remark("troth: every copy of {} here is damaged\n", launch::describe_letter(true, file->second.name));
+    return std::nullopt;
+  }
+
+  const std::string id_;
+  std::string life_;
+  keeper::Lives deleted_;
+  std::set<std::string> disowned_;     // hashes that the catalog does not list, since it has gone back
+  std::map<std::string, File> files_;  // by hash
+};
+
+std::size_t write_confirmed_files(const fs::path& dir, const keeper::JobName& name, const fs::path& out) {
+  const StoredFiles files(dir, name.id, name.key.empty() ? read_receipt(dir, name.id) : name.key);
+  keeper::Unpacked none;
+  none.inputs = keeper::JobInputs::unknown();
+  return files.write(files.confirmed(), out, none);
+}
+
+// An earlier release's result only counts its files.
+StoredFiles::Hashes files_of_earlier(const StoredFiles& files, keeper::Unpacked& result) {
+  try {
+    StoredFiles::Hashes hashes = files.confirmed();
+    if (hashes.size() <= result.emitted_files) return hashes;
+    result.spared.emplace_back(
+        "some emitted files in these folders are not this result's, and it does not say which");
+  } catch (const std::runtime_error& error) {
+    result.spared.emplace_back(error.what());
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::string& job,
+                                                const fs::path& out) {
+  const keeper::JobName name(job);
+  std::optional<keeper::Unpacked> result;
+  try {
+    result = read_stored_result(dir, job, out);
+  } catch (const std::runtime_error&) {
+    write_confirmed_files(dir, name, out);
+    throw;
+  }
+  if (!result) {
+    const std::size_t written = write_confirmed_files(dir, name, out);
+    if (written == 0) return std::nullopt;
+    throw std::runtime_error(
+        fmt::format("these folders have {} of job {}'s emitted files, and only a running cluster knows "
+                    "whether that is all",
+                    written, job));
+  }
+  if (result->emitted_files == 0) return result;
+  const StoredFiles files(dir, name.id, result->life);
+  const std::size_t written =
+      files.write(result->mail ? result->mail->emitted : files_of_earlier(files, *result), out, *result);
+  if (written < result->emitted_files) {
+    result->spared.push_back(
+        fmt::format("these folders have {} of job {}'s {} emitted files; start the cluster, or give a folder "
+                    "that has every keeper's",
+                    written, job, result->emitted_files));
+  }
+  return result;
+}
+
+}  // namespace troth::cli
