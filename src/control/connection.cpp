@@ -23,6 +23,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using Cause = NetworkError::Cause;
 using Header = boost::endian::big_uint32_buf_t;
+constexpr std::uint32_t more_frames = 1U << 31;
 
 namespace {
 
@@ -46,12 +47,17 @@ Json decode(const std::string& body) {
   return message;
 }
 
-std::size_t checked_size(std::size_t bytes) {
+// Makes room in `message` for the frame that follows `header`, and returns that room.
+asio::mutable_buffer room_for_frame(const Header& header, std::string& message) {
+  const std::size_t bytes = header.value() & ~more_frames;
   if (bytes > max_frame_bytes) {
     throw std::invalid_argument(
         fmt::format("a frame of {} bytes is over the limit of {}", bytes, max_frame_bytes));
   }
-  return bytes;
+  if (message.size() + bytes > max_message_bytes)
+    throw std::invalid_argument(fmt::format("a message is over the limit of {} bytes", max_message_bytes));
+  message.resize(message.size() + bytes);
+  return asio::buffer(message) + (message.size() - bytes);
 }
 
 // Any other failure of TLS means that bytes were changed on their way, and is worth another try.
@@ -276,13 +282,12 @@ class Connection::Socket {
   void read_next(const std::function<void(Json)>& on_message) {
     const Done on_body = [this, &on_message](error_code error, std::size_t) {
       if (error) return io_.stop();
-      on_message(decode(body_));
+      if ((header_.value() & more_frames) == 0) on_message(decode(std::exchange(body_, {})));
       read_next(on_message);
     };
     const Done on_header = [this, on_body](error_code error, std::size_t) {
       if (error) return io_.stop();
-      body_.resize(checked_size(header_.value()));
-      asio::async_read(tls_, asio::buffer(body_), on_body);
+      asio::async_read(tls_, room_for_frame(header_, body_), on_body);
     };
     asio::async_read(tls_, asio::buffer(&header_, sizeof header_), on_header);
   }
@@ -397,10 +402,12 @@ bool Connection::is_open() const {
 }
 
 Json Connection::receive() {
-  Header header{0};
-  socket_->read(asio::buffer(&header, sizeof header));
-  std::string body(checked_size(header.value()), '\0');
-  socket_->read(asio::buffer(body));
+  std::string body;
+  for (Header header{more_frames}; (header.value() & more_frames) != 0;) {
+    if (!body.empty() && !is_from_member()) throw std::invalid_argument("a scraper may send only one frame");
+    socket_->read(asio::buffer(&header, sizeof header));
+    socket_->read(room_for_frame(header, body));
+  }
   return decode(body);
 }
 
@@ -455,10 +462,14 @@ void Connection::interrupt() { ::shutdown(socket_->descriptor(), SHUT_RDWR); }
 
 std::shared_ptr<const std::string> encode_frame(const Json& message) {
   const std::string body = to_text(message);
-  const Header header(static_cast<std::uint32_t>(checked_size(body.size())));
-  auto frame = std::make_shared<std::string>(header.data(), header.data() + sizeof header);
-  *frame += body;
-  return frame;
+  auto frames = std::make_shared<std::string>();
+  for (std::string_view rest = body; !rest.empty();) {
+    const std::string_view part = rest.substr(0, max_frame_bytes);
+    rest.remove_prefix(part.size());
+    const Header header(static_cast<std::uint32_t>(part.size()) | (rest.empty() ? 0 : more_frames));
+    frames->append(header.data(), header.data() + sizeof header).append(part);
+  }
+  return frames;
 }
 
 }  // namespace troth::keeper

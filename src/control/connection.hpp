@@ -1,6 +1,7 @@
 // An authenticated connection between two keepers, two catalogs, or a client and either a keeper or etcd.
 //
-// A frame is a four-byte big-endian length and that much JSON, inside TLS. A request is an object with
+// A frame is a four-byte big-endian length and that much JSON, inside TLS. A message that is too long for one
+// takes several, and all but the last have the length's top bit set. A request is an object with
 // "type", "format" and "cluster". Its reply may follow any number of {"working": true}, which show that the
 // other side is alive, so that one short timeout serves requests of any length. A frame with "attached" is
 // followed by that many raw bytes.
@@ -20,6 +21,7 @@ using Timeout = std::chrono::milliseconds;
 inline constexpr Timeout usual_timeout{5000};
 inline constexpr Timeout bulk_timeout{30000};  // a busy disk can hold up one write for this long
 inline constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
+inline constexpr std::size_t max_message_bytes = std::size_t{1} << 30;
 
 class NetworkError : public std::runtime_error {
  public:

@@ -337,6 +337,9 @@ struct Order {
   std::uint64_t bytes_taken = 0;          // of the budget, by the trunk
   std::string relay;                      // an address from which its first machine gets the program, or ""
   launch::LibraryCopies trunk_libraries;  // with which its arguments were computed
+
+  // It then has only the id and the program's name, since nothing is to run.
+  [[nodiscard]] bool is_abridged() const { return submission.program.hash.empty(); }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail)

@@ -511,7 +511,7 @@ Json Job::summary() const {
   summary["unread_errors"] = {{"count", 0}, {"first", Json::array()}};
   summary.update(whole.figures);
   if (saved_.state == "done") {
-    summary["result_copies"] = saved_.copies;
+    summary["result_copies"] = list_result_copies(saved_.copies, !saved_.segments.empty());
     summary["result_blob"] = saved_.result;
     if (!saved_.segments.empty()) summary["result_segments"] = list_segments(saved_.segments);
     if (!result_->problem().empty()) summary["note"] = "the result lacks a copy: " + result_->problem();

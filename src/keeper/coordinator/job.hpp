@@ -168,6 +168,7 @@ class Job {
   void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;
 
   void bench(const Names& machines);
+  [[nodiscard]] bool awaits_earlier_nodes();
   void lay_out();
   void examine_straggler(const std::string& machine, bool Share::*step);
   [[nodiscard]] bool spares_checkpoint();
@@ -175,6 +176,7 @@ class Job {
   bool check_identities();
   [[nodiscard]] bool should_regain_histories() const;
   void settle_checkpoint();
+  void note_progress();
   void finish();
   void note_running();
   void note_spent(const Tally& tally);
@@ -199,6 +201,7 @@ class Job {
     bool failed_to_save = false;  // since its last checkpoint
     Instant examined_at;
     Instant committed_at;
+    std::optional<std::uint64_t> tasks_at_commit;
     double restored_seconds = 0;
     std::int64_t settled_epoch = -1;
     std::optional<Instant> complained_at;
@@ -236,7 +239,8 @@ class Job {
   Instant shelters_at_;                    // at the soonest
   Instant latest_began_ = Instant::min();  // or the least, if an earlier coordinator began it
   Names latest_;                           // the machines of the latest attempt
-  Names checkpointed_on_;                  // the machines that may have parts of the latest checkpoint
+  std::set<std::string> earlier_;  // those of earlier attempts, until their nodes are known to have stopped
+  Names checkpointed_on_;          // the machines that may have parts of the latest checkpoint
   Shelter shelter_;
   Placement placement_;
   RestartPolicy restarts_{record_, placement_};

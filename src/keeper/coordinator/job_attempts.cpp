@@ -55,18 +55,23 @@ void Job::bench(const Names& machines) {
   }
 }
 
+// Any number of jobs may rest, and a machine that arrives is sent the orders of all of them at once.
 Order Job::idle_order() const {
-  return {.submission = saved_.submission,
+  const Submission& whole = saved_.submission;
+  const bool runs_groups = !crew_.machines().empty();
+  return {.submission = runs_groups ? whole : Submission{.id = whole.id, .command = {whole.command.front()}},
           .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
-          .whereabouts = whereabouts(),
+          .whereabouts = runs_groups ? whereabouts() : Whereabouts(),
           .restore = record_.checkpoint,
           .is_trunk = allows_groups()};
 }
 
 void Job::begin_attempt(Placement::Choice choice) {
   Order order = idle_order();
+  order.submission = saved_.submission;
+  order.whereabouts = whereabouts();
   order.machines = std::move(choice.machines);
   order.working = choice.working;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
@@ -84,6 +89,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   mover_.reset();
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped
+  earlier_.insert(latest_.begin(), latest_.end());
   latest_ = order.machines;
   latest_began_ = now();
   enter_in_history(order);
@@ -152,6 +158,8 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
   using Step = RestartPolicy::Step;
   const Run& run = current_->run;
   Roster& roster = leadership_.roster;
+  if (current_->was_given_parts && !findings.empty() && findings.front().verdict.trouble == Trouble::bad_part)
+    ++spoilt_moves_;
   const RestartPolicy::Decision decision =
       restarts_.decide({.now = now(),
                         .fleet = roster.fleet(),
@@ -200,6 +208,19 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
   stop(decision.reason);
 }
 
+// No task may run twice at once, and a machine that this attempt leaves out may be slow to stop.
+bool Job::awaits_earlier_nodes() {
+  std::erase_if(earlier_, [this](const std::string& name) {
+    const Roster::Entry* const entry = leadership_.roster.find(name);
+    if (entry == nullptr || entry->state == "down") return true;
+    const auto share = entry->report.shares.find(record_.submission.id);
+    if (share == entry->report.shares.end()) return entry->state == "up";
+    return share->second.pids.empty() || share->second.token == current_->run.order().token;
+  });
+  if (!earlier_.empty()) waiting_ = "waiting for its earlier nodes on " + *earlier_.begin() + " to stop";
+  return !earlier_.empty();
+}
+
 void Job::lay_out() {
   const Run& run = current_->run;
   if (const std::string late = run.first_without(&Share::prepared, run.order().machines.size());
@@ -207,6 +228,7 @@ void Job::lay_out() {
     examine_straggler(late, &Share::prepared);
     return set_waiting("sending the program and inputs to " + late);
   }
+  if (awaits_earlier_nodes()) return;
   Layout layout = run.lay_out(security::random_hex(32));
   if (current_->on_trial) {
     layout.restore.clear();
@@ -381,11 +403,9 @@ void Job::settle_checkpoint() {
   record_.checkpoint_effort = current_->progress.total();
   root_at_.reset();
   record_.identity = current_->identity;
-  restarts_.note_checkpoint();
-  bench(placement_.faults().note_progress());
+  note_progress();
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
-  spoilt_moves_ = 0;
   crew_.note_commit();
   ++record_.checkpoints;
 
@@ -397,6 +417,18 @@ void Job::settle_checkpoint() {
     current_->signal.seconds_between_losses = seconds_between_losses(record_.history, unix_seconds());
     publish(signal_prefix, current_->signal);
   });
+}
+
+// A checkpoint passes running tasks, so by itself it does not show that the job gets past what stopped it.
+// One that rests, as for a message, has nothing to get past.
+void Job::note_progress() {
+  const Tally& tally = current_->tally;
+  const std::optional<std::uint64_t> before = std::exchange(current_->tasks_at_commit, tally.tasks);
+  const bool rests = before && tally.passing_epoch != tally.epoch && tally.ready == 0;
+  if (tally.tasks == before.value_or(0) && !rests) return;
+  restarts_.note_checkpoint();
+  bench(placement_.faults().note_progress());
+  spoilt_moves_ = 0;
 }
 
 // Requires: every machine has started its nodes.

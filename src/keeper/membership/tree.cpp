@@ -394,8 +394,11 @@ void Tree::send_news(bool briefing) {
 }
 
 void Tree::pass_on(const Json& parcels, Stamp version) {
+  constexpr std::size_t full_bundle_bytes = 1 << 20;
   std::map<const Link*, Json> bundles;
+  std::size_t bytes = 0;
   const auto flush = [&] {
+    bytes = 0;
     for (auto& [link, bundle] : std::exchange(bundles, {}))
       link->connection->post(encode_frame({{"parcels", std::move(bundle)}, {"version", version}}));
   };
@@ -414,6 +417,8 @@ void Tree::pass_on(const Json& parcels, Stamp version) {
     const char* const content = parcel.contains("text") ? "text" : "totals";
     for (auto& [link, names] : hearers)
       bundles[link].push_back({{"to", std::move(names)}, {content, parcel.at(content)}});
+    bytes += parcel.at(content).get_ref<const std::string&>().size();
+    if (bytes > full_bundle_bytes) flush();
   }
   flush();
 }

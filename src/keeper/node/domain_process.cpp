@@ -47,13 +47,19 @@ void ProcessGroups::end_all() {
   for (const int leader : std::exchange(leaders_, {})) wait_for_group(leader);
 }
 
-struct DomainProcess::State {
+struct DomainProcess::State : std::enable_shared_from_this<State> {
+  State(Loop& own_loop, Events own_events, int socket)
+      : loop(own_loop), events(std::move(own_events)), control(socket) {}
+
   Loop& loop;
   Events events;
   int control = -1;  // while the loop has it open
   std::string unread;
   bool dismissed = false;
   std::string unsent;
+  bool is_parsing = false;  // what follows that line waits, the exit included
+  std::optional<int> exit_status;
+  Lifetime lifetime{loop};
 
   // What the socket does not take now is tried again shortly, since the loop must not wait for a node.
   static void flush(const std::shared_ptr<State>& state) {
@@ -70,24 +76,51 @@ struct DomainProcess::State {
     while (control >= 0 && !dismissed) {
       const ssize_t count = ::recv(control, chunk.data(), chunk.size(), MSG_DONTWAIT);
       if (count < 0 && (errno == EAGAIN || errno == EINTR)) return true;
-      if (count <= 0 || unread.size() > max_frame_bytes) break;
-      std::size_t searched = unread.size();
-      unread.append(chunk.data(), static_cast<std::size_t>(count));
-      for (std::size_t end = 0; !dismissed && (end = unread.find('\n', searched)) != std::string::npos;
-           searched = 0) {
-        const Json message = Json::parse(unread.substr(0, end), nullptr, false);
-        unread.erase(0, end + 1);
-        events.on_message(message);
+      if (count <= 0) break;
+      if (unread.size() > max_message_bytes) {
+        events.on_message(
+            {{"type", "failed"},
+             {"error", "the list of the result's files is over the limit of 1 GiB; return fewer"}});
+        break;
       }
+      unread.append(chunk.data(), static_cast<std::size_t>(count));
+      pass_on(unread.size() - static_cast<std::size_t>(count));
     }
     return false;
+  }
+
+  // No line ends before `searched`. One that lists a result's files may take seconds to parse.
+  void pass_on(std::size_t searched) {
+    constexpr std::size_t long_line_bytes = 1 << 20;
+    for (std::size_t end = 0;
+         !dismissed && !is_parsing && (end = unread.find('\n', searched)) != std::string::npos;
+         searched = 0) {
+      auto parse = [line = unread.substr(0, end)] {
+        return std::make_shared<const Json>(Json::parse(line, nullptr, false));
+      };
+      unread.erase(0, end + 1);
+      is_parsing = end > long_line_bytes;
+      if (!is_parsing) {
+        events.on_message(*parse());
+        continue;
+      }
+      const auto go_on = [weak = weak_from_this()](const std::shared_ptr<const Json>& message) {
+        const std::shared_ptr<State> state = weak.lock();
+        state->is_parsing = false;
+        if (!state->dismissed) state->events.on_message(*message);
+        state->pass_on(0);
+      };
+      lifetime.offload(std::move(parse), go_on,
+                       [go_on](const std::string&) { go_on(std::make_shared<const Json>()); });
+    }
+    if (exit_status && !dismissed && !is_parsing) events.on_exit(*exit_status);
   }
 };
 
 DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started, Events events)
     : groups_(groups),
       pid_(started.pid),
-      state_(std::make_shared<State>(State{loop, std::move(events), started.control.get()})) {
+      state_(std::make_shared<State>(loop, std::move(events), started.control.get())) {
   loop.watch(std::move(started.control), [state = state_](int) {
     if (state->drain()) return true;
     state->control = -1;
@@ -96,7 +129,8 @@ DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started,
   loop.watch(std::move(started.exit), [state = state_, &groups, pid = pid_](int) {
     const int status = groups.reap(pid);
     state->drain();
-    if (!state->dismissed) state->events.on_exit(status);
+    state->exit_status = status;
+    state->pass_on(0);
     return false;
   });
 }

@@ -107,6 +107,7 @@ void Supervisor::retire(const std::string& id, const Checkpoint& restore) {
   reporter_.request();
   const auto go_on = [this, id] {
     jobs_.at(id).salvaging.reset();
+    reporter_.request();
     follow(id);
   };
   if (!job.salvaging->salvage(restore, go_on)) job.salvaging.reset();
@@ -115,7 +116,7 @@ void Supervisor::retire(const std::string& id, const Checkpoint& restore) {
 void Supervisor::begin(Job& job, Order order) {
   job.token = order.token;
   job.last_boot = order.boots.empty() ? "" : order.boots.back();
-  job.blobs = {order.submission.program.hash};
+  if (!order.is_abridged()) job.blobs = {order.submission.program.hash};
   for (const auto& [name, blob] : order.submission.inputs) job.blobs.insert(blob.hash);
   const auto slot = std::ranges::find(order.boots, machine_.self.boot);
   if (slot == order.boots.end()) return;
@@ -152,6 +153,7 @@ void Supervisor::send_report() {
   report_.stakes.assign(stakes_.begin(), stakes_.end());
   report_.shares.clear();
   for (const auto& [id, job] : jobs_) {
+    if (job.salvaging) report_.shares[id] = {.pids = job.salvaging->share().pids};
     if (job.share) report_.shares[id] = job.share->share();
     job.groups->add_to(report_);
   }
