@@ -7,6 +7,7 @@
 #include "folder/config.hpp"
 #include "folder/disk_watch.hpp"
 #include "folder/identity.hpp"
+#include "keeper/annex_notes.hpp"
 #include "keeper/membership/join_probe.hpp"
 #include "keeper/membership/leader_hint.hpp"
 #include "keeper/monitor/stall_watch.hpp"
@@ -31,6 +32,7 @@ struct Machine {
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
   CheckpointStore checkpoints;
+  AnnexNotes annex_notes{self.dir};
   StallWatch stalls;
   LeaderHint leader_hint;
   Loop loop;

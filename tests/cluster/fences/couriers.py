@@ -1,0 +1,20 @@
+"""What the tests of this folder share."""
+
+import pathlib
+
+from harness import BIN, ClusterTest
+
+COURIER = BIN.parent / "tests/courier"
+
+
+def contents(folder: pathlib.Path) -> dict[str, str]:
+    return {file.name: file.read_text() if file.is_file() else "a folder" for file in folder.glob("*")}
+
+
+class CourierCase(ClusterTest):
+    def courier(self, *words: object, options: tuple[object, ...] = ()) -> str:
+        return self.troth("submit", *options, "--", COURIER, *words).strip()
+
+    def tell(self, job: str, name: str, text: str) -> None:
+        (self.scratch / "message").write_text(text)
+        self.troth("send", job, name, self.scratch / "message")

@@ -1,0 +1,50 @@
+// For LD_PRELOAD. It acts on the drafts of `submit --out` as the files in $HELD_FOLDER say:
+//   mkdir, rename  the next such call renames that file to "held", waits until that goes, and then makes
+//   "passed" full           no folder can be made
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+
+namespace {
+
+std::string order(const char* name) { return std::string(std::getenv("HELD_FOLDER")) + "/" + name; }
+
+long move_file(const char* from, const char* to) {
+  return syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
+}
+long make_folder(const char* path, mode_t mode) { return syscall(SYS_mkdirat, AT_FDCWD, path, mode); }
+
+template <class Call>
+int hold(const char* name, const char* path, Call call) {
+  const bool is_draft = std::strstr(path, "/.troth-") != nullptr;
+  if (is_draft && access(order("full").c_str(), F_OK) == 0) {
+    errno = ENOSPC;
+    return -1;
+  }
+  if (!is_draft || move_file(order(name).c_str(), order("held").c_str()) != 0)
+    return static_cast<int>(call());
+  while (access(order("held").c_str(), F_OK) == 0) usleep(5000);
+  const long outcome = call();
+  const int cause = errno;
+  make_folder(order("passed").c_str(), 0700);
+  errno = cause;
+  return static_cast<int>(outcome);
+}
+
+}  // namespace
+
+int held_mkdir(const char* path, mode_t mode) __asm__("mkdir");
+int held_rename(const char* from, const char* to) __asm__("rename");
+
+int held_mkdir(const char* path, mode_t mode) {
+  return hold("mkdir", path, [=] { return make_folder(path, mode); });
+}
+
+int held_rename(const char* from, const char* to) {
+  return hold("rename", from, [=] { return move_file(from, to); });
+}

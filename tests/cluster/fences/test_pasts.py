@@ -1,0 +1,99 @@
+"""A restored catalog gives a job a second past. No command mixes the two, or gives what was never confirmed."""
+
+import json
+import os
+import pathlib
+import shutil
+import signal
+
+from couriers import CourierCase, contents
+from harness import eventually
+from mail.test_mail import PEN_PAL
+
+
+class PastTest(CourierCase):
+    def back_up(self, name: str) -> None:
+        self.troth("down")
+        shutil.copytree(self.dir, self.scratch / name, symlinks=True)
+
+    def go_back(self) -> None:
+        """To the backup "first", with what has been kept since in the backup "second"."""
+        self.back_up("second")
+        for part in ("kept", "cache", "checkpoints"):
+            shutil.rmtree(self.folder("m0") / part)
+        shutil.copytree(self.scratch / "first", self.dir, dirs_exist_ok=True)
+        self.troth("up")
+
+    def bring_back_kept_files(self) -> None:
+        shutil.copytree(self.scratch / "second/machines/m0/kept", self.folder("m0") / "kept", dirs_exist_ok=True)
+
+    def begin_held(self, job: str) -> None:
+        self.troth("hold", job)
+        self.back_up("first")
+        self.troth("up")
+        self.troth("resume", job)
+
+    def test_a_stopped_cluster_gives_the_files_that_the_result_names(self) -> None:
+        self.up()
+        self.begin_held(job := self.troth("submit", "--", PEN_PAL, "echo").strip())
+        for turn in range(2):
+            self.tell(job, f"in-{turn}", "monday")
+        eventually("both are answered", lambda: self.job(job)["emitted_files"] == 2)
+        self.go_back()
+        self.troth("resume", job)
+        self.tell(job, "in-0", "tuesday")
+        self.tell(job, "in-1", "")
+        self.wait(job)
+        self.troth("down")
+        self.bring_back_kept_files()
+        self.assertEqual(self.troth("result", job, "--out", "all"), "1\n")
+        self.assertEqual(contents(self.scratch / "all"), {"out-0": "tuesday"})
+        for file in self.folder("m0").glob("kept/*/*"):
+            if file.read_bytes().endswith(b"\ntuesday"):
+                file.unlink()
+        self.assert_refused("have 0 of", "result", "--dir", self.dir, job, "--out", "none")
+        self.assertEqual(contents(self.scratch / "none"), {})
+
+    def find_mondays_result_after(self, text: str) -> str:
+        self.up()
+        self.begin_held(job := self.courier("reply"))
+        self.tell(job, "load", "monday")
+        self.wait(job)
+        self.go_back()
+        self.tell(job, "load", text)
+        self.troth("down")
+        self.bring_back_kept_files()
+        for file in [*self.folder("m0").glob("kept/*/*"), *self.folder("m0").glob("cache/*")]:
+            if file.read_bytes().startswith(b"\x7fELF"):
+                file.unlink()
+        self.troth("up")
+        return job
+
+    def test_a_result_of_the_same_message_is_taken_up(self) -> None:
+        self.assertEqual(self.wait(self.find_mondays_result_after("monday"))["result"], "monday")
+
+    def test_a_result_of_another_message_is_set_aside(self) -> None:
+        error = self.wait(self.find_mondays_result_after("tuesday"), "failed")["error"]
+        self.assertIn("the message 'load'", error)
+        self.troth("down")
+        self.assertEqual(self.troth("result", error.split()[-1]), "monday\n")
+
+    def test_a_stopped_cluster_gives_no_file_that_the_catalog_never_had(self) -> None:
+        self.up(3)
+        job = self.courier("vouch", "task", self.release_file)
+        eventually("the task has begun", self.release_file.with_suffix(".reached").exists)
+        self.await_checkpoint(job)
+        for pid in self.processes():
+            if pathlib.Path(f"/proc/{pid}/comm").read_text() == "etcd\n":
+                os.kill(pid, signal.SIGSTOP)
+        self.release()
+
+        def is_word(file: pathlib.Path) -> bool:
+            line = file.read_bytes().split(b"\n")[0]
+            return line.startswith(b'{"annex"') and json.loads(line).get("name") == "word"
+
+        eventually("it has been copied", lambda: sum(map(is_word, self.dir.glob("machines/*/kept/*/*"))) == 2)
+        self.clean_up()
+        eventually("all have died", lambda: not self.processes())
+        self.assert_refused("not running", "result", "--dir", self.dir, job, "--out", "out")
+        self.assertEqual(contents(self.scratch / "out"), {})
