@@ -16,7 +16,7 @@ from typing import Callable, Iterator
 
 import jobs
 from checker import ENDED
-from cluster import PATIENCE_SECONDS, Cluster, eventually, remarks
+from cluster import PATIENCE_SECONDS, Cluster, eventually, file_of, remarks
 from jobs import Job
 from machine import MACHINE_VARIABLES, Machine
 from record import Json
@@ -291,7 +291,7 @@ def take_stock(cluster: Cluster) -> None:
             record.add("why", text=cluster.troth("why", report["id"]).stdout)
         client.read_log(report)
         text = report["result"] or ""
-        copies = {copy["path"]: files_in_copy(copy["path"], text) for copy in report["result_copies"]}
+        copies = {file_of(copy): files_in_copy(file_of(copy), text) for copy in report["result_copies"]}
         name = " ".join(report["command"][1:])
         record.add("last seen", job=name, state=report["state"], remarks=remarks(report), copies=copies)
     for name, (job, confirmed) in cluster.talks.items():

@@ -160,7 +160,7 @@ class Cluster:
             asked=asked,
             current=current,
             leaked=report.get("leaked_promises"),
-            copies=[copy["path"] for copy in report.get("result_copies", [])],
+            copies=[file_of(copy) for copy in report.get("result_copies", [])],
             segments=[segment["hash"] for segment in report.get("result_segments", [])],
             evicted_bytes=report.get("evicted_bytes"),
             groups=report.get("groups"),
@@ -221,7 +221,7 @@ class Cluster:
     def _are_doubled(copies: list[Json], wanted: int) -> bool:
         by_name = defaultdict(list)
         for copy in copies:
-            by_name[Path(copy["path"]).name].append(copy["path"])
+            by_name[Path(file_of(copy)).name].append(file_of(copy))
         with contextlib.suppress(OSError):
             return bool(by_name) and all(
                 len(paths) >= wanted and are_equal(paths)
@@ -233,6 +233,10 @@ class Cluster:
         settled = eventually(lambda: not self.unsettled())
         if not self.record.expect(promise, settled, "" if settled else self.unsettled()):
             raise Stuck
+
+
+def file_of(copy: Json) -> str:
+    return str(copy.get("head", copy["path"]))
 
 
 def are_equal(paths: list[str]) -> bool:

@@ -8,7 +8,7 @@ import signal
 from pathlib import Path
 from typing import Callable
 
-from cluster import Cluster, eventually
+from cluster import Cluster, eventually, file_of
 from machine import Machine
 
 Fault = Callable[[Machine], None]
@@ -178,7 +178,7 @@ class Faults:
         rng = random.Random(self.rng.random())
         for job in self.cluster.latest["jobs"]:
             for copy in [copy for copy in job["result_copies"] if copy["machine"] == machine.name][:1]:
-                damage(Path(copy["path"]), rng)
+                damage(Path(file_of(copy)), rng)
 
     def corrupt_kept_files(self, machine: Machine) -> None:
         """Damages its programs, inputs, messages, emitted files, results and segments."""

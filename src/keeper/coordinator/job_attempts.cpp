@@ -226,7 +226,9 @@ void Job::lay_out() {
   if (const std::string late = run.first_without(&Share::prepared, run.order().machines.size());
       !late.empty()) {
     examine_straggler(late, &Share::prepared);
-    return set_waiting("sending the program and inputs to " + late);
+    return set_waiting(record_.submission.shared_inputs.empty()
+                           ? "sending the program and inputs to " + late
+                           : late + " is fetching the program, or opening the shared inputs");
   }
   if (awaits_earlier_nodes()) return;
   Layout layout = run.lay_out(security::random_hex(32));

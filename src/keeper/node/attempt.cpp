@@ -408,34 +408,31 @@ void Attempt::on_done(const Json& message) {
     for (const Json& segment : spread.at("segments"))
       share_.segments.emplace_back(segment, segment.at("machine"));
   }
-  const auto then = lifetime_.bind([this](const Blob& result, const Json& figures, const std::string& error) {
-    if (!error.empty()) {
-      done_ = false;
-      return complain({Trouble::unfit, "cannot store the result: " + error});
-    }
-    share_.result = result;
-    share_.figures = figures;
+  const auto pack = [&machine = machine_, order = order_, prepared = prepared_, over = over_,
+                     done = std::make_shared<const Json>(message)] {
+    const Json& message = *done;
+    const fs::path folder = prepared->folder / "result";
+    Json figures = message;
+    for (const char* key : {"type", "text_file", "text_blob", "files", "spread", "may_have_emitted"})
+      figures.erase(key);
+    const fs::path text = folder / message.at("text_file").get<std::string>();
+    if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
+    if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
+    figures["result_files"] = message.value("files", Json::array()).size();
+    MailCarrier carrier(machine, {.job = order.submission.id, .life = order.life, .over = over});
+    const ResultMail mail =
+        order.has_mail || message.value("may_have_emitted", false) ? carrier.list_all() : ResultMail();
+    const Blob result =
+        machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, mail, sink); });
+    return std::pair(result, figures);
+  };
+  const auto offer = [this](const std::pair<Blob, Json>& packed) {
+    std::tie(share_.result, share_.figures) = packed;
     events_.on_share();
-  });
-  in_background([&machine = machine_, order = order_, prepared = prepared_, over = over_, message, then] {
-    try {
-      const fs::path folder = prepared->folder / "result";
-      Json figures = message;
-      for (const char* key : {"type", "text_file", "text_blob", "files", "spread", "may_have_emitted"})
-        figures.erase(key);
-      const fs::path text = folder / message.at("text_file").get<std::string>();
-      if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
-      if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
-      figures["result_files"] = message.value("files", Json::array()).size();
-      MailCarrier carrier(machine, {.job = order.submission.id, .life = order.life, .over = over});
-      const ResultMail mail =
-          order.has_mail || message.value("may_have_emitted", false) ? carrier.list_all() : ResultMail();
-      const Blob result =
-          machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, mail, sink); });
-      then(result, figures, "");
-    } catch (const std::exception& error) {
-      then(Blob{}, Json(), std::string(error.what()));
-    }
+  };
+  lifetime_.offload(pack, offer, [this](const std::string& error) {
+    done_ = false;
+    complain({Trouble::unfit, "cannot store the result: " + error});
   });
 }
 
@@ -531,6 +528,9 @@ void Attempt::clear_to_leave(std::function<void(const launch::LibraryCopies&)> t
 
 // main() may take any time before it calls troth::run, but not much longer here than it took elsewhere.
 void Attempt::tick() {
+  if (!prepared_ && position_ < order_.working) {
+    if (const std::string hang = shared_inputs_.tick(); !hang.empty()) complain({Trouble::unfit, hang});
+  }
   if (!signal_.started_somewhere && std::ranges::none_of(domains_, &Domain::started)) {
     if (!domains_.empty()) ++ticks_in_main_;
     return;

@@ -9,6 +9,7 @@
 #include "keeper/node/checkpoint_copier.hpp"
 #include "keeper/node/launcher.hpp"
 #include "keeper/node/sampler.hpp"
+#include "keeper/node/shared_input_watch.hpp"
 
 namespace troth::keeper {
 
@@ -129,6 +130,7 @@ class Attempt {
   std::optional<CheckpointCopier> copier_;
   std::optional<AttemptMail> mail_;
   Sampler sampler_;
+  SharedInputWatch shared_inputs_{machine_.loop, order_};
   AttemptAudit audit_of_all_{machine_, order_, position_, address_of_,
                              std::bind_front(&Attempt::check_here, this)};
 

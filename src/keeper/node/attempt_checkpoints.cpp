@@ -165,17 +165,18 @@ void Attempt::on_restore_failed(const Domain& domain, const Json& message) {
   std::ranges::copy(prepared_->salvaged, std::back_inserter(parts));
   const auto lacks_file = [&](const SavedPart& part) { return !part.files.contains(file); };
   if (!std::ranges::all_of(parts, lacks_file)) std::erase_if(parts, lacks_file);
-  const auto then = lifetime_.bind([this, text = fmt::format("checkpoint file {}: {}", file,
-                                                             message.value("error", ""))](Trouble trouble) {
+  const auto conclude = [this, text = fmt::format("checkpoint file {}: {}", file,
+                                                  message.value("error", ""))](Trouble trouble) {
     done_ = false;
     complain({trouble, text});
-  });
-  in_background([&store = machine_.checkpoints, job = order_.submission.id, parts, file, then,
-                 unreadable = message.value("unreadable", false)] {
-    if (unreadable && store.forgives_read_error(job)) return then(Trouble::unfit);
+  };
+  const auto condemn = [&store = machine_.checkpoints, job = order_.submission.id, parts, file,
+                        unreadable = message.value("unreadable", false)] {
+    if (unreadable && store.forgives_read_error(job)) return Trouble::unfit;
     for (const SavedPart& part : parts) store.condemn(job, part, file);
-    then(Trouble::bad_part);
-  });
+    return Trouble::bad_part;
+  };
+  lifetime_.offload(condemn, conclude, [conclude](const std::string&) { conclude(Trouble::unfit); });
 }
 
 }  // namespace troth::keeper

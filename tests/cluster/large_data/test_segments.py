@@ -21,6 +21,9 @@ class WritingTest(StripedCase):
         self.assert_fetched_right()
         self.troth("down")
         self.assert_fetched_right()
+        for copy in report["result_copies"]:
+            self.assertRaises(IsADirectoryError, open, copy["path"])  # so that no script saves a head as the result
+            self.assertIn(copy["head"], map(str, self.kept(report["result_blob"]["hash"])))
         holder = self.folder(report["result_copies"][0]["machine"])
         self.assert_refused("on several machines", "result", "--dir", holder, "a")
 
