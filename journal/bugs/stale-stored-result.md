@@ -34,3 +34,11 @@
 - **Cause.** The command took it for a delay when it could tell no machine at all.
 - **Fix.** It succeeds only once some folder has noted the deletion, and tries for 10 s.
 - **Test.** `test_a_deletion_that_no_folder_has_noted_is_not_confirmed` in `LeftoverTest`. It costs nothing.
+
+## Before the first start after an upgrade or a restore
+
+- **Found by** a model listing what this entry had left.
+- **Fix.** Among several keepers' folders, none of which has heard what stands, a result that names no life and has one copy is refused by its id. The message gives the name under which it can be read.
+- **Test.** tests/cluster/fences/test_earlier_releases.py.
+- **Left.** If both copies outlasted the deletion, or one keeper's folder is read alone, its files are the same as if the job stood. Only a majority of the catalog can tell, which takes a running cluster.
+  A refusal after a restore loses nothing, and ends when the cluster starts.

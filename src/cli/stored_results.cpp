@@ -93,6 +93,7 @@ struct Fates {
   std::set<fs::path> deleted;     // copies
   std::set<fs::path> superseded;  // copies that the id alone no longer means
   std::string receipt;            // unless that life is deleted
+  bool know_standing = false;     // which results of earlier versions the catalog still has
 };
 
 Fates fates_of(const Found& found, const keeper::JobName& name, std::string receipt) {
@@ -100,6 +101,7 @@ Fates fates_of(const Found& found, const keeper::JobName& name, std::string rece
   for (const fs::path& folder : found.keepers) {
     const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
     const std::optional<keeper::StandingResults> standing = keeper::read_standing(folder);
+    fates.know_standing = fates.know_standing || standing;
     if (deleted.lives.contains(fates.receipt)) fates.receipt.clear();
     for (const auto& [file, life] : found.results) {
       const std::string hash = hash_of_copy(file);
@@ -176,6 +178,15 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     throw std::runtime_error(fmt::format(
         "the cluster is not running, and job {} was not done when these folders last heard of it", job));
   const std::string names = list_names(copies);
+  // A done job has two copies. Versions whose results name no life left no other trace of a deletion.
+  if (name.key.empty() && copies.size() == 1 && copies.begin()->second.empty() && !fates.know_standing &&
+      found.keepers.size() > 1) {
+    throw std::runtime_error(
+        fmt::format("{} has only one copy of job {}'s result, which an earlier version may have deleted "
+                    "while that machine "
+                    "was away; start the cluster, or give {}",
+                    dir.string(), job, names));
+  }
   const auto is_another = [&](const auto& each) {
     const auto& [file, life] = each;
     if (life.empty() || fates.receipt.empty()) return fates.superseded.contains(file);

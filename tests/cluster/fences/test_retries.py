@@ -1,5 +1,6 @@
 """Every retry makes progress, or is counted."""
 
+import fcntl
 import os
 import signal
 
@@ -19,6 +20,18 @@ class RetryTest(CourierCase):
         report = self.wait(job, "failed")
         self.assertIn("nodes died in 20 attempts", report["error"])
         self.assertGreater(report["checkpoints"], 1)
+
+    def test_a_shared_input_that_does_not_open_ends_the_attempt(self) -> None:
+        self.up(2)
+        (self.scratch / "loads").write_text("12345")
+        self.submit_held()
+        job = self.courier("stamp", self.release_file, options=("--shared-input", "loads"))
+        self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+        with (self.scratch / "loads").open() as leased:
+            fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # whoever else opens it now waits
+            self.release()
+            eventually("it is named", lambda: "loads has not opened" in self.job(job)["last_failure"])
+        self.wait(job)
 
     def test_a_checkpoint_that_cannot_be_replayed_is_not_fetched_for_ever(self) -> None:
         self.up(2)
