@@ -1,7 +1,7 @@
-add_executable(courier courier.cpp)
-target_link_libraries(courier PRIVATE troth::troth ${CMAKE_DL_LIBS})
+add_executable(envoy envoy.cpp)
+target_link_libraries(envoy PRIVATE troth::troth ${CMAKE_DL_LIBS})
 add_library(held_folder MODULE held_folder.cpp)
-set_target_properties(courier held_folder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
+set_target_properties(envoy held_folder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 foreach(suite IN ITEMS late_requests deliveries audits pasts long_lists retries earlier_releases)

@@ -2,11 +2,11 @@
 
 import subprocess
 
-from couriers import COURIER, CourierCase, contents
+from envoys import ENVOY, EnvoyCase, contents
 from harness import eventually
 
 
-class AuditTest(CourierCase):
+class AuditTest(EnvoyCase):
     def emitted(self, job: str) -> dict[str, str]:
         self.attempt("result", "--dir", self.dir, job, "--out", self.scratch / job)
         return contents(self.scratch / job)
@@ -15,10 +15,10 @@ class AuditTest(CourierCase):
         self.up(3)
         for way in ("task", "group"):
             gate = self.scratch / way
-            job = self.courier("vouch", way, gate, options=("--env", "TROTH_CHECKPOINT_MS=600000"))
+            job = self.envoy("vouch", way, gate, options=("--env", "TROTH_CHECKPOINT_MS=600000"))
             eventually("the task has begun", gate.with_suffix(".reached").exists)
             for file in self.folder("m2").glob("cache/*"):
-                if file.stat().st_size == COURIER.stat().st_size:
+                if file.stat().st_size == ENVOY.stat().st_size:
                     file.unlink()
             gate.mkdir()
             self.wait(job)
@@ -31,6 +31,6 @@ class AuditTest(CourierCase):
             subprocess.run(["cc", "-shared", "-fPIC", "-Wl,--build-id", "-xc", "-", "-o", folder / "libfit.so"],
                            input=f"int fit(void) {{ return {value}; }}", text=True, check=True)
         for way in ("task", "group"):
-            job = self.courier("fit", way, self.scratch)
+            job = self.envoy("fit", way, self.scratch)
             self.assertIn("copies of libfit.so", self.wait(job, "failed")["error"])
             self.assertEqual(self.emitted(job), {}, way)

@@ -2,11 +2,11 @@
 
 import shutil
 
-from couriers import CourierCase, contents
+from envoys import EnvoyCase, contents
 from harness import BIN, eventually
 
 
-class DeliveryTest(CourierCase):
+class DeliveryTest(EnvoyCase):
     def setUp(self) -> None:
         super().setUp()
         self.out, self.orders = self.scratch / "out", self.scratch / "orders"
@@ -14,7 +14,7 @@ class DeliveryTest(CourierCase):
         self.environment.update(LD_PRELOAD=str(BIN.parent / "tests/libheld_folder.so"), HELD_FOLDER=str(self.orders))
 
     def reply(self, text: str) -> str:
-        job = self.courier("reply", options=("--out", self.out))
+        job = self.envoy("reply", options=("--out", self.out))
         self.tell(job, "load", text)
         return job
 
@@ -72,7 +72,7 @@ class DeliveryTest(CourierCase):
 
     def test_a_copy_writes_only_for_its_own_jobs(self) -> None:
         self.up()
-        job = self.courier("reply", options=("--out", self.out))
+        job = self.envoy("reply", options=("--out", self.out))
         self.troth("down")
         self.dir = shutil.copytree(self.dir, self.scratch / "copy", symlinks=True)
         self.troth("up", "--copy")

@@ -4,13 +4,13 @@ import json
 import pathlib
 import tarfile
 
-from couriers import CourierCase
+from envoys import EnvoyCase
 from harness import eventually
 
 RELEASES = pathlib.Path(__file__).resolve().parents[2] / "releases"
 
 
-class EarlierReleaseTest(CourierCase):
+class EarlierReleaseTest(EnvoyCase):
     def unpack_kept_files(self, fixture: str) -> list[pathlib.Path]:
         with tarfile.open(RELEASES / fixture) as archive:
             archive.extractall(self.dir, [each for each in archive if "/kept" in each.name])
@@ -35,7 +35,7 @@ class EarlierReleaseTest(CourierCase):
 
     def test_an_annex_is_noted_under_a_life_that_began_before_no_other(self) -> None:
         self.up(2)
-        self.tell(job := self.courier("reply"), "load", "monday")
+        self.tell(job := self.envoy("reply"), "load", "monday")
         life = self.wait(job)["life"]
         annexes = [file for file in self.dir.glob("machines/*/kept/*/*") if file.suffix[1:] in self.letters(job)]
         self.assertEqual(len(annexes), 4)

@@ -5,18 +5,18 @@ import socket
 import ssl
 import struct
 
-from couriers import CourierCase
+from envoys import EnvoyCase
 from harness import eventually
 from lives.test_lives import CallerCase
 from test_bad_input import read_frame
 
 
-class LongListTest(CourierCase, CallerCase):
+class LongListTest(EnvoyCase, CallerCase):
     def test_a_cluster_opens_with_many_held_jobs_that_have_long_arguments(self) -> None:
         self.up(2)
         quotes = '"' * 120_000
         for _ in range(75):
-            job = self.courier("stamp", self.release_file, quotes, quotes)
+            job = self.envoy("stamp", self.release_file, quotes, quotes)
             request = {"type": "wait", "format": 1, "job": job, "at_once": True}
             eventually("it has begun", lambda: self.call(self.address(), request)["attempts"])
             self.troth("hold", job)
@@ -49,5 +49,5 @@ class LongListTest(CourierCase, CallerCase):
 
     def test_a_result_whose_names_take_more_than_a_frame(self) -> None:
         self.up(1, "--memory", "1G")
-        report = self.wait(self.courier("sheaf", 11_500))
+        report = self.wait(self.envoy("sheaf", 11_500))
         self.assertEqual((report["result_files"], report["attempts"]), (11_500, 1))

@@ -6,12 +6,12 @@ import pathlib
 import shutil
 import signal
 
-from couriers import CourierCase, contents
+from envoys import EnvoyCase, contents
 from harness import eventually
 from mail.test_mail import PEN_PAL
 
 
-class PastTest(CourierCase):
+class PastTest(EnvoyCase):
     def back_up(self, name: str) -> None:
         self.troth("down")
         shutil.copytree(self.dir, self.scratch / name, symlinks=True)
@@ -56,7 +56,7 @@ class PastTest(CourierCase):
 
     def find_mondays_result_after(self, text: str) -> str:
         self.up()
-        self.begin_held(job := self.courier("reply"))
+        self.begin_held(job := self.envoy("reply"))
         self.tell(job, "load", "monday")
         self.wait(job)
         self.go_back()
@@ -80,7 +80,7 @@ class PastTest(CourierCase):
 
     def test_a_stopped_cluster_gives_no_file_that_the_catalog_never_had(self) -> None:
         self.up(3)
-        job = self.courier("vouch", "task", self.release_file)
+        job = self.envoy("vouch", "task", self.release_file)
         eventually("the task has begun", self.release_file.with_suffix(".reached").exists)
         self.await_checkpoint(job)
         for pid in self.processes():

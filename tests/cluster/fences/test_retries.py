@@ -4,18 +4,18 @@ import fcntl
 import os
 import signal
 
-from couriers import CourierCase
+from envoys import EnvoyCase
 from harness import eventually
 
 
-class RetryTest(CourierCase):
+class RetryTest(EnvoyCase):
     def await_end_within(self, job: str, attempts: int) -> None:
         eventually("it ends", lambda: (now := self.job(job))["attempts"] > attempts or now["state"] in ("done", "failed"))
         self.assertLessEqual(self.job(job)["attempts"], attempts)
 
     def test_checkpoints_with_no_new_work_do_not_excuse_a_task_that_kills_its_node(self) -> None:
         self.up()
-        job = self.courier("perish", options=("--env", "TROTH_CHECKPOINT_MS=50"))
+        job = self.envoy("perish", options=("--env", "TROTH_CHECKPOINT_MS=50"))
         self.await_end_within(job, 30)
         report = self.wait(job, "failed")
         self.assertIn("nodes died in 20 attempts", report["error"])
@@ -25,7 +25,7 @@ class RetryTest(CourierCase):
         self.up(2)
         (self.scratch / "loads").write_text("12345")
         self.submit_held()
-        job = self.courier("stamp", self.release_file, options=("--shared-input", "loads"))
+        job = self.envoy("stamp", self.release_file, options=("--shared-input", "loads"))
         self.addCleanup(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
         with (self.scratch / "loads").open() as leased:
             fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # whoever else opens it now waits
@@ -35,7 +35,7 @@ class RetryTest(CourierCase):
 
     def test_a_checkpoint_that_cannot_be_replayed_is_not_fetched_for_ever(self) -> None:
         self.up(2)
-        job = self.courier("stamp", self.release_file, options=("--machines", 1, "--env", "TROTH_CHECKPOINT_MS=100"))
+        job = self.envoy("stamp", self.release_file, options=("--machines", 1, "--env", "TROTH_CHECKPOINT_MS=100"))
         eventually("it has run for a while", lambda: self.job(job)["tasks"] > 2)
         self.await_checkpoint(job)
         os.kill(next(pid for machine in self.status()["machines"] for pid in machine["node_pids"]), signal.SIGKILL)

@@ -4,16 +4,16 @@ import pathlib
 
 from harness import BIN, ClusterTest
 
-COURIER = BIN.parent / "tests/courier"
+ENVOY = BIN.parent / "tests/envoy"
 
 
 def contents(folder: pathlib.Path) -> dict[str, str]:
     return {file.name: file.read_text() if file.is_file() else "a folder" for file in folder.glob("*")}
 
 
-class CourierCase(ClusterTest):
-    def courier(self, *words: object, options: tuple[object, ...] = ()) -> str:
-        return self.troth("submit", *options, "--", COURIER, *words).strip()
+class EnvoyCase(ClusterTest):
+    def envoy(self, *words: object, options: tuple[object, ...] = ()) -> str:
+        return self.troth("submit", *options, "--", ENVOY, *words).strip()
 
     def tell(self, job: str, name: str, text: str) -> None:
         (self.scratch / "message").write_text(text)

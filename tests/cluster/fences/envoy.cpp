@@ -1,10 +1,10 @@
-// Usage: courier reply             emits "early", and returns the message "load" as its text and its file
+// Usage: envoy reply             emits "early", and returns the message "load" as its text and its file
 // "late"
-//        courier vouch WAY GATE    once GATE exists, the last machine says whether its program is sound
-//        courier fit WAY FOLDER    the first and last machines open FOLDER/0/libfit.so and FOLDER/1/libfit.so
-//        courier sheaf COUNT       returns that many files with long names
-//        courier perish            its one task kills its node after a while
-//        courier stamp GATE        its root differs at each run, and it ends once GATE exists
+//        envoy vouch WAY GATE    once GATE exists, the last machine says whether its program is sound
+//        envoy fit WAY FOLDER    the first and last machines open FOLDER/0/libfit.so and FOLDER/1/libfit.so
+//        envoy sheaf COUNT       returns that many files with long names
+//        envoy perish            its one task kills its node after a while
+//        envoy stamp GATE        its root differs at each run, and it ends once GATE exists
 // WAY is "task" or "group", and says which of those emits the outcome as "word".
 #include <dlfcn.h>
 
@@ -70,7 +70,7 @@ troth::task<troth::report> root(std::vector<std::string> words) {
   } else if (mode == "sheaf") {
     for (int index = std::stoi(words.at(1)); index > 0; --index) {
       std::string name;
-      for (int depth = 0; depth < 12; ++depth) name += std::string(250, '"') + "/";
+      name.assign(245, '"');
       report.files.push_back({name + std::to_string(index), Bytes(0)});
     }
   } else if (mode == "perish") {
