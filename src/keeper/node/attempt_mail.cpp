@@ -37,8 +37,10 @@ void AttemptMail::emit_next() {
     emit_next();
   });
   const auto on_wait = lifetime_.bind([this](const std::string& why) { delay_ = why; });
-  events_.clear_to_leave([carrier = carrier_, batch, on_wait, then](const launch::LibraryCopies&) {
-    in_background([=] { then(carrier->emit(batch, on_wait)); });
+  audit_began_ = now();
+  events_.clear_to_leave([this, batch, on_wait, then](const launch::LibraryCopies&) {
+    audit_began_.reset();
+    in_background([carrier = carrier_, batch, on_wait, then] { then(carrier->emit(batch, on_wait)); });
   });
 }
 
@@ -78,6 +80,8 @@ void AttemptMail::on_messages(const Json& answer) {
 }
 
 std::string AttemptMail::note() const {
+  if (audit_began_ && now() > *audit_began_ + usual_timeout)
+    return "an emitted file waits for every machine to check its copy of the program";
   if (!delay_.empty()) return "an emitted file needs two copies: " + delay_;
   if (unsent_.size() == untold_.size()) return "";
   return fmt::format("it has asked for {}, which has not been sent",

@@ -41,6 +41,7 @@ class AttemptMail {
   std::multimap<std::string, Errand> unsent_;
   std::vector<Errand> untold_;  // that they are unsent
   std::string delay_;           // of the files
+  std::optional<Instant> audit_began_;
   bool is_emitting_ = false;
   bool is_fetching_ = false;
   bool is_watching_ = false;

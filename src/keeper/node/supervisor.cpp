@@ -10,11 +10,6 @@ namespace {
 
 constexpr unsigned scrub_ticks = 4;
 
-// Nobody takes the result of a job that ends as its allocation does, so the next one must resume it.
-bool keeps_ended_checkpoints(const Machine& machine) {
-  return machine.config.leaves_checkpoints && machine.leaves;
-}
-
 }  // namespace
 
 Supervisor::Supervisor(Machine& machine, Tree& tree)
@@ -37,7 +32,7 @@ void Supervisor::on_board(const Names& changed_keys) {
     if (is_unlisted && tree_.find(board_key(order_prefix, id)) == nullptr) ended.insert(id);
   }
   // A job that resumes may have brought a checkpoint to a machine that it then never used.
-  if (!ended.empty() && !keeps_ended_checkpoints(machine_)) {
+  if (!ended.empty() && !machine_.config.leaves_checkpoints) {
     machine_.janitor.post([&store = machine_.checkpoints, ended] {
       for (const std::string& id : store.jobs()) {
         if (ended.contains(id)) store.remove(id);
@@ -54,7 +49,7 @@ void Supervisor::follow(const std::string& id) {
     if (is_awaited || stakes_.erase(id) == 0) return;
     reporter_.request();
     machine_.janitor.post([&machine = machine_, id] {
-      if (!keeps_ended_checkpoints(machine)) machine.checkpoints.remove(id);
+      if (!machine.config.leaves_checkpoints) machine.checkpoints.remove(id);
       Hand::remove_checkpoints(machine, id);
       drop_empty_logs(machine.logs_of(id));
     });

@@ -69,8 +69,7 @@ troth::task<troth::report> root(std::vector<std::string> words) {
     report = {{load.begin(), load.end()}, {troth::file{"late", load}}};
   } else if (mode == "sheaf") {
     for (int index = std::stoi(words.at(1)); index > 0; --index) {
-      std::string name;
-      name.assign(245, '"');
+      const std::string name(245, '\1');  // each takes six bytes in JSON
       report.files.push_back({name + std::to_string(index), Bytes(0)});
     }
   } else if (mode == "perish") {

@@ -49,5 +49,5 @@ class LongListTest(EnvoyCase, CallerCase):
 
     def test_a_result_whose_names_take_more_than_a_frame(self) -> None:
         self.up(1, "--memory", "1G")
-        report = self.wait(self.envoy("sheaf", 11_500))
-        self.assertEqual((report["result_files"], report["attempts"]), (11_500, 1))
+        report = self.wait(self.envoy("sheaf", 46_000))
+        self.assertEqual((report["result_files"], report["attempts"]), (46_000, 1))
