@@ -465,26 +465,6 @@ void Job::list_kept(const std::string& machine, Names& names) const {
   }
 }
 
-std::optional<bool> Job::survives_without(const Names& lost) {
-  if (!accepted_ || deleting_) return true;
-  std::optional<bool> all = has_ended(record_.state) ? true : inputs_->survives_without(lost);
-  for (KeptFiles* const files : kept_sets()) {
-    // A result that is yet to be recorded can be made again.
-    if (files != result_.get() || has_ended(record_.state))
-      all = std::min(all, files->survives_without(lost));
-  }
-  return all;
-}
-
-std::string Job::need_of_files(const std::string& machine) const {
-  if (std::ranges::none_of(kept_files(), std::bind_front(is_on, machine))) return "";
-  if (std::ranges::none_of(keeper::kept_files(saved_), std::bind_front(is_on, machine)))
-    return fmt::format("the messages and emitted files of job {} must be copied", record_.submission.id);
-  const std::string problem = !ended() ? inputs_->problem() : result_ ? result_->problem() : "";
-  return fmt::format("the {} of job {} must be copied{}", ended() ? "result" : "inputs",
-                     record_.submission.id, problem.empty() ? "" : ": " + problem);
-}
-
 Json Job::summary() const {
   const JobRecord whole = with_report(saved_);
   Json summary{{"id", saved_.submission.id},

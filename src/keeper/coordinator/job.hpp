@@ -97,17 +97,12 @@ class Job {
   // As the catalog has them.
   [[nodiscard]] std::vector<KeptFile> kept_files() const;
   [[nodiscard]] bool keeps(const std::string& hash) const;
-  // Why the job cannot do without the machine's files yet, or without its work; or "".
-  [[nodiscard]] std::string need_of_files(const std::string& machine) const;
-  [[nodiscard]] std::string need_of_work(const std::string& machine) const;
-  // Those for which that is not "".
-  [[nodiscard]] Names machines_in_use() const;
-  // As for BlobReplicator, of its result or else its inputs.
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }
   [[nodiscard]] double ended_at() const { return ended_at_; }
+  // Neither has machines. The first may be abridged, so nothing can be run from it.
   [[nodiscard]] Order idle_order() const;
+  [[nodiscard]] Order whole_order() const;
   [[nodiscard]] Json summary() const;
   void list_kept(const std::string& machine, Names& names) const;
 

@@ -55,23 +55,20 @@ void Job::bench(const Names& machines) {
   }
 }
 
-// Any number of jobs may rest, and a machine that arrives is sent the orders of all of them at once.
-Order Job::idle_order() const {
-  const Submission& whole = saved_.submission;
-  const bool runs_groups = !crew_.machines().empty();
-  return {.submission = runs_groups ? whole : Submission{.id = whole.id, .command = {whole.command.front()}},
+Order Job::idle_order() const { return whole_order(); }
+
+Order Job::whole_order() const {
+  return {.submission = saved_.submission,
           .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
-          .whereabouts = runs_groups ? whereabouts() : Whereabouts(),
+          .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
           .is_trunk = allows_groups()};
 }
 
 void Job::begin_attempt(Placement::Choice choice) {
-  Order order = idle_order();
-  order.submission = saved_.submission;
-  order.whereabouts = whereabouts();
+  Order order = whole_order();
   order.machines = std::move(choice.machines);
   order.working = choice.working;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
