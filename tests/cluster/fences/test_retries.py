@@ -10,7 +10,8 @@ from harness import eventually
 
 class RetryTest(EnvoyCase):
     def await_end_within(self, job: str, attempts: int) -> None:
-        eventually("it ends", lambda: (now := self.job(job))["attempts"] > attempts or now["state"] in ("done", "failed"))
+        ends = ("done", "failed")
+        eventually("it ends", lambda: (now := self.job(job))["attempts"] > attempts or now["state"] in ends)
         self.assertLessEqual(self.job(job)["attempts"], attempts)
 
     def test_checkpoints_with_no_new_work_do_not_excuse_a_task_that_kills_its_node(self) -> None:
