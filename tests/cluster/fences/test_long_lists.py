@@ -13,7 +13,7 @@ from test_bad_input import read_frame
 
 class LongListTest(EnvoyCase, CallerCase):
     def test_a_cluster_opens_with_many_held_jobs_that_have_long_arguments(self) -> None:
-        self.up(2)
+        self.up(3)
         quotes = '"' * 120_000
         for _ in range(75):
             job = self.envoy("stamp", self.release_file, quotes, quotes)
