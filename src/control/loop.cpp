@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include <boost/asio.hpp>
+#include <random>
+#include <thread>
 
 namespace troth::keeper {
 
@@ -87,7 +89,16 @@ void Loop::run(Action on_notice) {
 
 void Loop::stop() { state_->io.stop(); }
 
-void Loop::post(Action action) { asio::post(state_->io, std::move(action)); }
+void Loop::post(Action action) {
+#ifdef TROTH_SHAKE_SEED
+  // For scripts/shake: other threads' news comes in unusual orders, though each thread's own order is kept.
+  if (static std::atomic<std::uint32_t> draws = 0; !state_->io.get_executor().running_in_this_thread()) {
+    std::seed_seq seed{std::uint32_t{TROTH_SHAKE_SEED}, draws++};
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::minstd_rand(seed)() % 50));
+  }
+#endif
+  asio::post(state_->io, std::move(action));
+}
 
 void Loop::after(Duration delay, Action action) {
   auto timer = std::make_shared<asio::steady_timer>(state_->io, delay);
