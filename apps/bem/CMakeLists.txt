@@ -6,7 +6,7 @@ file(GLOB formats CONFIGURE_DEPENDS input/*.cpp output/*.cpp)
 add_library(bem_files STATIC ${formats})
 target_link_libraries(bem_files PUBLIC hmatrix_settings PRIVATE OpenSSL::Crypto)
 
-add_executable(troth-bem geometry.cpp main.cpp options.cpp report.cpp sweep.cpp)
+add_executable(troth-bem doubts.cpp geometry.cpp main.cpp options.cpp report.cpp sweep.cpp)
 target_link_libraries(troth-bem PRIVATE bem_files bem_numerics)
 foreach(scalar double Complex)
   add_library(bem_system_${scalar} OBJECT system.cpp)

@@ -1,6 +1,8 @@
 #include "bem/geometry.hpp"
 
+#include "bem/numerics/former_entries.hpp"
 #include "bem/seafloor.hpp"
+#include "hmatrix/solver/records.hpp"
 
 namespace bem {
 namespace {
@@ -18,7 +20,7 @@ NumberedPoints find_centres(std::uint32_t unknowns, Range cells, const Triangles
   NumberedPoints points(cells.size());
   hmatrix::NumberedPoint* out = points.mutable_data();
   for (std::uint32_t cell = cells.begin; cell < cells.end; ++cell) {
-    *out++ = {triangles.empty() ? seafloor.centre(cell) : triangle_cell(triangles[cell]).centre, cell};
+    *out++ = {triangles.empty() ? seafloor.centre(cell) : triangle_centre(triangles[cell]).rounded, cell};
   }
   return points;
 }
@@ -35,9 +37,9 @@ Cells describe_cells(const Clusters& clusters, Range rows, const Triangles& tria
 
 Geometry allocate(std::size_t cells, Triangles triangles) {
   using Array = troth::buffer<double>;
-  Array squared_reach(triangles.size());
-  return {Array(cells), Array(cells),        Array(cells), Array(cells), std::move(squared_reach),
-          Array(cells), std::move(triangles)};
+  const std::size_t shaped = triangles.size();
+  return {Array(cells),  Array(cells), Array(cells),         Array(cells),
+          Array(shaped), Array(cells), std::move(triangles), {Array(shaped), Array(shaped), Array(shaped)}};
 }
 
 void store(std::span<const Cell> cells, std::size_t row, Geometry& geometry) {
@@ -49,7 +51,11 @@ void store(std::span<const Cell> cells, std::size_t row, Geometry& geometry) {
     for (std::size_t axis = 0; axis < 3; ++axis) centre[axis][row] = cell.centre[axis];
     diagonal[row] = cell.diagonal;
     area[row] = cell.area;
-    if (!geometry.corners.empty()) squared_reach[row] = cell.squared_reach;
+    if (!geometry.corners.empty()) {
+      squared_reach[row] = cell.squared_reach;
+      for (std::size_t axis = 0; axis < 3; ++axis)
+        geometry.remainders[axis].mutable_data()[row] = cell.remainder[axis];
+    }
     ++row;
   }
 }
@@ -94,6 +100,21 @@ troth::future<Geometry> start_geometry(const troth::future<Clusters>& clusters, 
 Geometry Geometry::of(std::span<const Cell> cells, Triangles triangles) {
   Geometry geometry = allocate(cells.size(), std::move(triangles));
   store(cells, 0, geometry);
+  return geometry;
+}
+
+std::uint64_t Geometry::checksum(std::uint64_t seed) const {
+  if (!corners.empty()) return hmatrix::records::checksum(std::as_bytes(corners.span()), seed);
+  for (const auto* values : {&x, &y, &z, &area})
+    seed = hmatrix::records::checksum(std::as_bytes(values->span()), seed);
+  return seed;
+}
+
+Geometry Geometry::former() const {
+  if (corners.empty()) return *this;
+  Geometry geometry = allocate(corners.size(), corners);
+  for (std::size_t row = 0; row < corners.size(); ++row)
+    store(std::array{former_cell(corners[row])}, row, geometry);
   return geometry;
 }
 

@@ -1,6 +1,7 @@
 // The cells in the cluster tree's order, as values that tasks share, and the operator on them.
 #pragma once
 
+#include <bit>
 #include <troth/troth.hpp>
 
 #include "bem/numerics/single_layer.hpp"
@@ -14,19 +15,32 @@ using hmatrix::Vectors;
 
 struct Geometry {
   troth::buffer<double> x, y, z, diagonal, squared_reach, area;
-  troth::buffer<Corners> corners;  // Empty for the built-in seafloor, as is squared_reach.
+  troth::buffer<Corners> corners;  // Empty for the built-in seafloor, as are squared_reach and remainders.
+  std::array<troth::buffer<double>, 3> remainders;
 
   // `triangles` has one for each cell, or none.
   static Geometry of(std::span<const Cell> cells, troth::buffer<Corners> triangles);
 
   [[nodiscard]] Point centre(std::size_t row) const { return {x[row], y[row], z[row]}; }
   [[nodiscard]] Cell cell(std::size_t row) const {
-    return {centre(row), area[row], diagonal[row], corners.empty() ? 0 : squared_reach[row]};
+    if (corners.empty()) return {centre(row), area[row], diagonal[row], 0};
+    return {centre(row), area[row], diagonal[row], squared_reach[row],
+            Point{remainders[0][row], remainders[1][row], remainders[2][row]}};
   }
   [[nodiscard]] SingleLayer layer(double wavenumber) const {
-    return {x.span(),    y.span(),       z.span(),  diagonal.span(), squared_reach.span(),
-            area.span(), corners.span(), wavenumber};
+    return {x.span(),
+            y.span(),
+            z.span(),
+            diagonal.span(),
+            area.span(),
+            squared_reach.span(),
+            {remainders[0].span(), remainders[1].span(), remainders[2].span()},
+            corners.span(),
+            wavenumber};
   }
+  [[nodiscard]] std::uint64_t checksum(std::uint64_t seed) const;
+  // With the cells of former_cell().
+  [[nodiscard]] Geometry former() const;
 };
 
 // The single-layer operator as a hmatrix::Operator. The unknowns are charges, and errors are those of
@@ -34,7 +48,8 @@ struct Geometry {
 template <class T, Integrals integrals = Integrals::operator_itself>
 struct Layer {
   using Scalar = T;
-  static constexpr bool smooth = true;  // The kernel is analytic, and each block names its rough lines.
+  static constexpr bool smooth = true;
+  static constexpr bool scale_free = true;
 
   Geometry geometry;
   double wavenumber = 0;
@@ -46,6 +61,10 @@ struct Layer {
             block.side == hmatrix::Side::upper};
   }
   [[nodiscard]] double weight(std::uint32_t row) const { return 1 / geometry.area[row]; }
+  [[nodiscard]] std::uint64_t identity() const {
+    return geometry.checksum(std::bit_cast<std::uint64_t>(wavenumber));
+  }
+  [[nodiscard]] Layer<T, Integrals::former> former() const { return {geometry.former(), wavenumber}; }
 };
 
 struct Surface {

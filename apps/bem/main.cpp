@@ -191,6 +191,7 @@ troth::future<troth::report> start_systems(const Options& options, const Inputs&
   const Problem problem{.surface = inputs.surface,
                         .unknowns = unknowns,
                         .right_hand_sides = troth::ready(order_loads(clusters, loads)),
+                        .scaling = loads.scaling,
                         .load = options.frequencies.empty() ? steady : Load::falling_wave,
                         .receivers = troth::ready(receivers),
                         .receiver_count = static_cast<std::uint32_t>(receivers.size()),

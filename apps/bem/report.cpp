@@ -99,9 +99,10 @@ std::string describe_quality(const std::vector<Solution>& solutions) {
   const auto worst = [&](const auto& figure) { return figure(std::ranges::max(solutions, {}, figure)); };
   std::string text =
       fmt::format("error={:.1e}", worst([](const Solution& each) { return each.quality.error; }));
-  if (solutions.front().quadrature_error)
-    text += fmt::format(" quadrature_error={:.1e}",
-                        worst([](const Solution& each) { return each.quadrature_error.value_or(0); }));
+  if (solutions.front().doubts)
+    text += fmt::format(" quadrature_error={:.1e}", worst([](const Solution& each) {
+                          return each.doubts.value_or(Doubts{}).quadrature_error();
+                        }));
   const auto by_patches = std::ranges::count(solutions, Method::patches, &Solution::method);
   return text + fmt::format(" corrections={} method={}",
                             worst([](const Solution& each) { return each.quality.steps; }),

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "bem/checks.hpp"
+#include "bem/numerics/elementary.hpp"
 #include "bem/output/formats.hpp"
 #include "bem/patches.hpp"
 #include "bem/receivers.hpp"
@@ -38,8 +39,12 @@ Complex default_load(Load load, const Layer<T>& layer, std::uint32_t row) {
   if (load == Load::unit_potential) return 1;
   if (load == Load::seafloor_potential) return Seafloor::potential(layer.geometry.centre(row));
   // The scattered field cancels exp(-i k z) on the surface.
-  const auto [sine, cosine] = sine_cosine(layer.wavenumber * layer.geometry.z[row]);
-  return {-cosine, sine};
+  const Cell cell = layer.geometry.cell(row);
+  const double phase = layer.wavenumber * cell.centre[2];
+  const double rest =
+      std::fma(layer.wavenumber, cell.centre[2], -phase) + layer.wavenumber * cell.remainder[2];
+  const auto turn = [](double by) { return Complex(sine_cosine(by).cosine, -sine_cosine(by).sine); };
+  return layer.geometry.corners.empty() ? -turn(phase) : -turn(phase) * turn(rest);
 }
 
 Matrix<T> load_panel(const Layer<T>& layer, const Matrix<Complex>& given, Load load, bool in_parts,
@@ -92,8 +97,27 @@ troth::buffer<char> to_densities(const hmatrix::Clusters& clusters, const Geomet
   return densities;
 }
 
-std::string name_of(const SystemPlan& plan) {
-  return plan.frequency == 0 ? "the system" : fmt::format("the system at {:g} Hz", plan.frequency);
+// Takes values by row and then by right-hand side back to the size of the loads as they were given. With them
+// come the error that they then have, and why they cannot be given out, or "".
+std::tuple<troth::buffer<char>, double, std::string> to_given_size(const Problem& problem, double error,
+                                                                   const troth::buffer<char>& scaled) {
+  troth::buffer<char> values(scaled.size());
+  std::ranges::copy(scaled, values.mutable_data());
+  const Index width = Index{problem.columns} * (is_complex<T> ? 2 : 1);
+  const Index parts = is_complex<T> || problem.in_parts ? 2 : 1;
+  const hmatrix::Doubles numbers{reinterpret_cast<double*>(values.mutable_data()),
+                                 static_cast<Index>(values.size() / sizeof(double)) / width,
+                                 width / parts,
+                                 parts,
+                                 width,
+                                 parts,
+                                 1};
+  std::string refusal = problem.scaling.undo(numbers, problem.settings.tolerance, error);
+  return {std::move(values), error, std::move(refusal)};
+}
+
+Limits limits_of(const Problem& problem, const SystemPlan& plan) {
+  return {plan.frequency, problem.settings.tolerance, problem.max_quadrature_error};
 }
 
 std::string shortfall(const hmatrix::Quality& quality, double tolerance) {
@@ -105,47 +129,52 @@ std::string shortfall(const hmatrix::Quality& quality, double tolerance) {
 }
 
 Solution accept(const Problem& problem, const SystemPlan& plan, Solution solution, double growth,
-                double quadrature_error) {
+                const Doubts& doubts, const std::string& objection, double error,
+                const std::vector<std::string>& out_of_range) {
   const double tolerance = problem.settings.tolerance;
   if (!(growth * tolerance < 1)) {
     return {
         .failure = fmt::format(
             "{} is singular at tolerance {:g}: its solution is {:.1e} times its load; look for cells that "
             "nearly coincide, or lower --tolerance",
-            name_of(plan), tolerance, growth)};
+            name_of_system(plan.frequency), tolerance, growth)};
   }
-  if (!(quadrature_error <= problem.max_quadrature_error)) {
-    return {.failure = fmt::format(
-                "the solution of {} is inaccurate: exact integrals would change it by about {:.0f}%. {}; "
-                "refine the "
-                "mesh, or "
-                "accept the error with --max-quadrature-error",
-                name_of(plan), 100 * quadrature_error,
-                plan.frequency == 0
-                    ? "The cells are too large for the gaps between them"
-                    : "This frequency is near a resonance of a closed surface, or the cells are too coarse "
-                      "for its wavelength")};
+  if (!objection.empty()) return {.failure = objection};
+  for (const std::string& why : out_of_range) {
+    if (!why.empty())
+      return {.failure =
+                  fmt::format("for {}, {}; scale that right-hand side", name_of_system(plan.frequency), why)};
   }
-  if (problem.surface.has_triangles()) solution.quadrature_error = quadrature_error;
+  solution.quality.error = std::max(error, doubts.rounding);
+  if (problem.surface.has_triangles()) solution.doubts = doubts;
   troth::progress(1, plan.part);
   return solution;
 }
 
 template <class Inverse>
-troth::future<double> quadrature_error(const Work& work, const hmatrix::Boxes& boxes, const Inverse& inverse,
-                                       const Vectors<T>& x) {
-  if (!work.problem.surface.has_triangles()) return troth::ready(0.0);
-  return Checks<T>::quadrature_error(work.matrix, boxes, inverse, x, work.problem.in_parts);
+troth::future<Doubts> find_doubts(const Work& work, const hmatrix::Boxes& boxes, const Inverse& inverse,
+                                  const Vectors<T>& x) {
+  if (!work.problem.surface.has_triangles()) return troth::ready(Doubts{});
+  return Checks<T>::doubts(work.matrix, boxes, inverse, x, work.b, work.problem.in_parts);
 }
 
 troth::future<Solution> finish(const Work& work, Solution solution, const Vectors<T>& x,
-                               const troth::future<double>& quadrature_error) {
+                               const troth::future<Doubts>& doubts) {
   const Problem& problem = work.problem;
-  solution.densities = troth::spawn<to_densities>(problem.surface.clusters, problem.surface.geometry, x);
-  if (problem.receiver_count != 0)
-    solution.field = Receivers<T>::field(work.matrix, x, problem.receivers, problem.receiver_count);
-  return troth::spawn<accept>(problem, work.plan, solution,
-                              Checks<T>::growth(work.matrix, x, work.b, problem.in_parts), quadrature_error);
+  const Surface& surface = problem.surface;
+  const auto [densities, error, refusal] = troth::spawn_split<to_given_size>(
+      problem, solution.quality.error, troth::spawn<to_densities>(surface.clusters, surface.geometry, x));
+  solution.densities = densities;
+  std::vector out_of_range{refusal};
+  if (problem.receiver_count != 0) {
+    std::tie(solution.field, std::ignore, out_of_range.emplace_back()) = troth::spawn_split<to_given_size>(
+        problem, solution.quality.error,
+        Receivers<T>::field(work.matrix, x, problem.receivers, problem.receiver_count));
+  }
+  return troth::spawn<accept>(
+      problem, work.plan, solution, Checks<T>::growth(work.matrix, x, work.b, problem.in_parts), doubts,
+      troth::spawn<objection_to>(doubts, limits_of(problem, work.plan), surface.clusters), error,
+      out_of_range);
 }
 
 // A system with its first factors.
@@ -164,13 +193,14 @@ troth::future<Solution> finish_hlu(Factored first, const hmatrix::Boxes& boxes,
   if (!quality.meets(tolerance)) {
     return troth::ready(
         Solution{.failure = fmt::format("{} is singular, or too ill-conditioned for tolerance {:g}: {}",
-                                        name_of(work.plan), tolerance, shortfall(quality, tolerance))});
+                                        name_of_system(work.plan.frequency), tolerance,
+                                        shortfall(quality, tolerance))});
   }
   // Finer factors, if this load needed them, are not saved: another load might not, and would get other bits.
   const auto factors =
       work.plan.save_to.empty() ? troth::future<troth::file>() : Archive::save(first.lu, work.plan.save_to);
   return finish(work, {.census = first.census, .factors = factors, .quality = quality}, x,
-                quadrature_error(work, boxes, solved.lu, x));
+                find_doubts(work, boxes, solved.lu, x));
 }
 
 bool is_solved(const Solution& /*solution*/) { return true; }
@@ -204,18 +234,36 @@ troth::future<Solution> solve_proved(const Factored& first, const Proved& proved
 
 Solution after_requests(const Solution& solution, std::uint32_t /*requests*/) { return solution; }
 
+using LaterLoads = Checks<T>::LaterLoads;
+
+LaterLoads keep_defect(const Whole& matrix, const hmatrix::Boxes& boxes, const Surface& surface,
+                       Limits limits, const std::optional<Doubts>& doubts) {
+  LaterLoads later{{}, defect_of(matrix), surface.clusters, limits, doubts.value_or(Doubts{}).resonance};
+  // Blocks that are no finer than the rough ones always compress.
+  if (doubts) {
+    later.kept = hmatrix::KeptOperator<Defect<T>>::start(
+                     later.defect, boxes, {.kept = defect_tolerance, .rough = defect_tolerance})
+                     .first;
+  }
+  return later;
+}
+
 // The job's own load is solved and checked first, so nothing is served at a resonance.
-troth::future<Solution> serve(const Surface& surface, const troth::future<Proved>& proved,
+troth::future<Solution> serve(const Surface& surface, Limits limits, const Proved& proved,
                               const Solution& solution) {
   if (!solution.failure.empty()) return troth::ready(solution);
   troth::emit("cells.npy", troth::spawn<list_cells>(surface.clusters, surface.geometry));
-  return troth::spawn<after_requests>(solution, hmatrix::Service<Layer<T>>::start(proved, surface.clusters));
+  const auto later = troth::spawn<keep_defect>({.team = proved.team}, proved.lu.matrix, surface.boxes,
+                                               surface, limits, solution.doubts);
+  return troth::spawn<after_requests>(
+      solution, hmatrix::Service<Layer<T>, LaterLoads>::start(troth::ready(proved), surface.clusters, later));
 }
 
 troth::future<Solution> use_factors(troth::team team, const Factored& first) {
   if (first.work.plan.serves) {
     const auto proved = hmatrix::prove(first.lu, team);
-    return troth::spawn<serve>(first.work.problem.surface, proved, troth::spawn<solve_proved>(first, proved));
+    return troth::spawn<serve>(first.work.problem.surface, limits_of(first.work.problem, first.work.plan),
+                               proved, troth::spawn<solve_proved>(first, proved));
   }
   auto solution = troth::spawn<follow_factors>(first, hmatrix::solve(first.lu, first.work.b, team));
   troth::spawn<hmatrix::Releaser<hmatrix::Policy<Layer<T>>>::start>(
@@ -261,25 +309,22 @@ troth::future<Solution> start_hlu(const Problem& problem, const SystemPlan& plan
 
 struct Attempt {
   hmatrix::Refined<T> refined;
-  double quadrature_error =
-      std::numeric_limits<double>::infinity();  // As long as the iteration has not found it.
+  Doubts doubts{std::numeric_limits<double>::infinity()};  // As long as the iteration has not found them.
 };
 
-Attempt to_attempt(const hmatrix::Refined<T>& refined, double quadrature_error) {
-  return {refined, quadrature_error};
-}
+Attempt to_attempt(const hmatrix::Refined<T>& refined, const Doubts& doubts) { return {refined, doubts}; }
 bool has_ended(const Attempt& /*attempt*/) { return true; }
 
 troth::future<Attempt> check_patches(const Work& work, const hmatrix::Boxes& boxes,
                                      const Iteration& iteration, const hmatrix::Refined<T>& refined) {
   if (!refined.quality.meets(work.problem.settings.tolerance)) return troth::ready(Attempt{});
-  return troth::spawn<to_attempt>(refined, quadrature_error(work, boxes, iteration, refined.x));
+  return troth::spawn<to_attempt>(refined, find_doubts(work, boxes, iteration, refined.x));
 }
 
 troth::future<Solution> finish_patches(const Work& work, const Attempt& attempt) {
-  if (std::isinf(attempt.quadrature_error)) return start_hlu(work.problem, work.plan);
+  if (std::isinf(attempt.doubts.change + attempt.doubts.resonance)) return start_hlu(work.problem, work.plan);
   return finish(work, {.quality = attempt.refined.quality, .method = Method::patches}, attempt.refined.x,
-                troth::ready(attempt.quadrature_error));
+                troth::ready(attempt.doubts));
 }
 
 troth::future<Solution> solve_by_patches(const Problem& problem, const SystemPlan& plan,

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "bem/census.hpp"
+#include "bem/doubts.hpp"
 #include "bem/options.hpp"
+#include "hmatrix/numerics/scaling.hpp"
 
 namespace bem {
 
@@ -14,7 +16,8 @@ struct Problem {
   Surface surface;
   std::uint32_t unknowns = 0;
   troth::future<Matrix<Complex>>
-      right_hand_sides;  // In the tree's order. If it has no columns, `load` applies.
+      right_hand_sides;      // In the tree's order. If it has no columns, `load` applies.
+  hmatrix::Scaling scaling;  // Of the right-hand sides.
   Load load = Load::unit_potential;
   troth::future<troth::buffer<Point>> receivers;  // Only if there are any.
   std::uint32_t receiver_count = 0;
@@ -46,7 +49,7 @@ struct Solution {
   troth::future<Census> census;              // Only if asked for, and if the whole matrix was factored.
   troth::future<troth::file> factors;        // Only if they are saved.
   hmatrix::Quality quality;
-  std::optional<double> quadrature_error;  // The built-in seafloor's cells have no shape to integrate over.
+  std::optional<Doubts> doubts;  // The built-in seafloor's cells have no shape to integrate over.
   Method method = Method::hlu;
   std::string failure{};  // Why no solution can be trusted. It then has nothing else.
 };

@@ -34,35 +34,22 @@ Proved<Op> unproved(const Factorization<Op>& lu, troth::team team) {
 
 bool holds(const Proved<Op>& proved) { return proved.holds(); }
 
-// A plain solve is right down to the least normal number.
-void require_digits(const Panel& columns, bool with_margin = true) {
-  if (with_margin ? has_faint_column(columns) : has_faint_column(columns, std::numeric_limits<double>::min()))
-    throw troth::error("a column is so near zero that it may lose digits");
+Solution<Number> solution_in(const Answer<Number>& answer) {
+  if (!answer.refusal.empty()) throw troth::error(answer.refusal);
+  return answer.solution;
 }
 
-Solution<Number> accept(double tolerance, bool adjoint, Solution<Number> solution) {
-  if (!solution.quality.meets(tolerance)) throw troth::error(past_tolerance);
-  require_digits(solution.x, adjoint);
-  return solution;
-}
+Panel product_in(const Answer<Number>& answer) { return solution_in(answer).x; }
 
 troth::future<Solution<Number>> start_solve(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                             bool adjoint, const Panel& b) {
-  require_digits(b, adjoint);
-  return troth::spawn<accept>(
-      proved.tolerance, adjoint,
-      GivenOrder<Op>::start(proved, clusters, adjoint ? Verb::solve_adjoint : Verb::solve, b));
-}
-
-Panel product_in(const Solution<Number>& result) {
-  require_digits(result.x);
-  return result.x;
+  return troth::spawn<solution_in>(
+      GivenOrder<Op>::start(proved, clusters, {}, {adjoint ? Verb::solve_adjoint : Verb::solve, b}));
 }
 
 troth::future<Panel> start_product(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
                                    const Panel& x) {
-  require_digits(x);
-  return troth::spawn<product_in>(GivenOrder<Op>::start(proved, clusters, Verb::multiply, x));
+  return troth::spawn<product_in>(GivenOrder<Op>::start(proved, clusters, {}, {Verb::multiply, x}));
 }
 
 troth::future<troth::file> save_in_team(troth::team team, const Factorization<Op>& lu,

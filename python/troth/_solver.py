@@ -14,7 +14,7 @@ from ._result import Result
 from ._session import Link
 
 if TYPE_CHECKING:
-    from numpy.typing import ArrayLike, NDArray
+    from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 HEAD = struct.Struct("<IIIId")  # kind, bytes of an entry, rows, columns, error
 SOLVE, SOLVE_ADJOINT, MULTIPLY = range(3)
@@ -32,6 +32,18 @@ def solvers_of(link: Link) -> list["Solver"]:
 def make_way(link: Link) -> None:
     """Holds one solver that is idle. A machine runs one job at a time, so it would keep the others queued for ever."""
     any(solver._give_way() for solver in solvers_of(link))
+
+
+def as_doubles(columns: "NDArray[Any]", dtype: "DTypeLike") -> "NDArray[Any]":
+    """Refuses long doubles that would lose more than their last digits."""
+    import numpy
+
+    with numpy.errstate(all="ignore"):
+        doubles = columns.astype(dtype, casting="same_kind", copy=False)
+        if not numpy.can_cast(columns.dtype, dtype) and any(
+                abs(doubles - columns).max(axis=0) > 2.0**-52 * abs(columns).max(axis=0)):
+            raise Refused("a column of the array is beyond the range of a double")
+    return doubles
 
 
 class Solver:
@@ -111,20 +123,18 @@ class Solver:
         if given.ndim not in (1, 2) or len(given) != self.shape[0] or given.size == 0:
             raise ValueError(f"an array of shape {given.shape} does not fit a matrix of shape {self.shape}")
         columns = given.reshape(len(given), -1)
-        if given.dtype.kind == "c" and self.dtype.kind != "c":
-            real, imaginary = numpy.hsplit(self._apply(verb, numpy.hstack([columns.real, columns.imag])), 2)
-            return numpy.reshape(real + 1j * imaginary, given.shape)
-        entries = columns.astype(self.dtype, casting="same_kind", copy=False).tobytes("F")
+        dtype = numpy.dtype("<c16") if given.dtype.kind == "c" else self.dtype
+        entries = as_doubles(columns, dtype).tobytes("F")
         with self._turn():
             if self._sent + (self._unconfirmed is not None) >= self.max_calls:
                 raise Refused(f"this Solver is at its limit of {self.max_calls} calls; close it and start another")
-            self._send(HEAD.pack(verb, self.dtype.itemsize, *columns.shape, 0) + entries)
+            self._send(HEAD.pack(verb, dtype.itemsize, *columns.shape, 0) + entries)
             answer = self._answer()
         is_refused, _, _, _, error = HEAD.unpack_from(answer)
         if is_refused:
             raise Refused(answer[HEAD.size:].decode())
         self.error = error
-        return numpy.frombuffer(answer, self.dtype, offset=HEAD.size).reshape(given.shape, order="F").copy("F")
+        return numpy.frombuffer(answer, dtype, offset=HEAD.size).reshape(given.shape, order="F").copy("F")
 
     @contextlib.contextmanager
     def _turn(self) -> Iterator[None]:

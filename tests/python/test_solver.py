@@ -71,9 +71,13 @@ class ServiceTest(SolverTest):
             self.assertRaises(ValueError, lu.solve, wrong)
         self.assertRaises(TypeError, lu.solve, ["1"] * 300)
         self.assertRaisesRegex(troth.Refused, "not finite", lu.solve, ones * np.nan)
-        self.assertRaises(troth.Refused, lu.solve, ones * 1e308)
-        self.assertRaisesRegex(troth.Refused, "array is so near zero", lu.solve_adjoint, np.outer(ones, [1, 1e-322]))
-        self.assertRaisesRegex(troth.Refused, "result is so near zero", lu.multiply, np.eye(300, 1) * 2e-280)
+        self.assertRaisesRegex(troth.Refused, "too large for a double", lu.solve, ones * 1e308)
+        self.assertRaisesRegex(troth.Refused, "column 2 .* near zero", lu.solve_adjoint, np.outer(ones, [1, 1e-322]))
+        self.assertRaisesRegex(troth.Refused, "result is so near zero", lu.multiply, np.eye(300, 1) * 2e-320)
+        for size in ("1e-400", "1e400"):
+            self.assertRaisesRegex(troth.Refused, "range of a double", lu.solve, ones.astype("g") * np.longdouble(size))
+        for value in (1 + 1e-300j, 5e-324 + 1j, 2.0**-1000):
+            np.testing.assert_allclose(lu.solve(ones * value) / value, first, rtol=1e-4)
         for request in (b"x", struct.pack("<IIIId", 0, 8, 300, 1, 0), struct.pack("<IIIId", 3, 8, 0, 0, 0)):
             lu._send(request)
             self.assertIn(b"the request", lu._answer())
@@ -96,7 +100,7 @@ class ServiceTest(SolverTest):
     def test_a_load_that_underflows_is_refused_and_the_next_is_answered(self):
         lu = self.own_kernel(self.cluster(), np.arange(150.0).reshape(50, 3), diagonal=1e200)
         for call in (lu.solve, lu.solve_adjoint):
-            self.assertRaisesRegex(troth.Refused, "cannot hold their ratio", call, np.ones((50, 2)) * [1, 1e-200])
+            self.assertRaisesRegex(troth.Refused, "a double cannot hold it", call, np.ones((50, 2)) * [1, 1e-200])
             np.testing.assert_allclose(call(np.ones(50)), 1e-200, rtol=1e-4)
 
     def test_a_call_past_the_last_is_refused_and_the_job_ends_well(self):
@@ -124,6 +128,13 @@ class ServiceTest(SolverTest):
         self.assertRaisesRegex(troth.JobFailed, "point 0 is not finite", self.own_kernel, cluster, np.full(3, np.inf))
         singular = self.own_kernel(cluster, np.arange(150.0).reshape(50, 3).repeat(2, axis=0))
         self.assertRaisesRegex(troth.Refused, "singular", singular.solve, np.arange(100))
+
+    def test_a_later_load_is_checked_as_the_first_is(self):
+        meshio.write("sphere.msh", sphere(3), file_format="gmsh")
+        lu = troth.bem.factor(self.cluster(), "sphere.msh", frequency=746)
+        for call in (lu.solve, lu.solve_adjoint):
+            self.assertRaisesRegex(troth.Refused, "746 Hz is inaccurate", call, np.ones(512))
+            self.assertTrue(call(lu.centres[:, 2]).any())
 
     def test_idle_solvers_make_way_for_other_jobs_and_for_a_shutdown(self):
         with self.cluster() as cluster:

@@ -66,6 +66,17 @@ bool looks_like_marker(double height) {
   return std::ranges::count(std::array{99, 999, 8888, 9998, 9999, 32767, 32768, 65535, 99999}, whole) != 0;
 }
 
+// In metres, without what may be a marker.
+Eigen::AlignedBox1d heights_of(const std::vector<Point>& points, const Unit& unit) {
+  Eigen::AlignedBox1d heights;
+  for (const Point& point : points) {
+    const double height = point[2] * (unit.stated() ? unit.metres : 1);
+    if (std::abs(height) < deepest_sea && !looks_like_marker(point[2]))
+      heights.extend(Eigen::Matrix<double, 1, 1>(height));
+  }
+  return heights;
+}
+
 std::string describe(const Frame& frame) {
   return fmt::format("x and y in {}, {} in {}", frame.plan.name,
                      frame.is_depth ? "depths (positive down)" : "heights (positive up)", frame.height.name);
@@ -111,7 +122,24 @@ void Bathymetry::check_remarked_units(const std::vector<Point>& points, const Un
   remarks_.check_units(
       choice(said_.units, reading_.units, usual_plan),
       choice(said_.height_units, reading_.height_units, usual_height),
-      !says_projected_ && (on_globe(plan) || on_globe({plan.min().reverse(), plan.max().reverse()})));
+      !is_local_grid(points) && (on_globe(plan) || on_globe({plan.min().reverse(), plan.max().reverse()})));
+}
+
+// A seafloor below zero, or under a header that names its sign, has the sign that it seems to have.
+void Bathymetry::check_remarked_sign(const std::vector<Point>& points, bool depth) const {
+  const bool rises = std::ranges::any_of(points, [](const Point& point) { return point[2] > 0; });
+  remarks_.check_sign(depth ? Vertical::depth : Vertical::height,
+                      rises && !says_height_ && !says_depth_ && reading_.vertical == Vertical::unstated);
+}
+
+// Degrees are saved under the names of eastings and northings too. As metres, they would be a cliff, or a
+// speck far from its origin.
+bool Bathymetry::is_local_grid(const std::vector<Point>& points) const {
+  if (!says_projected_ || wraps(points)) return false;
+  const Eigen::AlignedBox2d plan = plan_of(points);
+  const double width = plan.sizes().maxCoeff();
+  return heights_of(points, reading_.height_units).sizes()[0] <= width &&
+         (width > widest_degrees || plan.contains(Eigen::Vector2d::Zero()));
 }
 
 // A header that names heights outweighs a mention of depth, but not of what lies below a level.
@@ -144,13 +172,10 @@ void Bathymetry::settle_units(const std::vector<Point>& points, std::size_t line
   if (!height_unit.stated()) height_unit = metres;
   if (plan_unit.stated()) return;
   plan_unit = metres;
-  if (says_projected_) return;
+  if (is_local_grid(points)) return;
   const Eigen::AlignedBox2d plan = plan_of(points);
-  double deepest = 0;
-  for (const Point& point : points) {
-    const double reach = std::abs(point[2]) * height_unit.metres;
-    if (reach < deepest_sea && !looks_like_marker(point[2])) deepest = std::max(deepest, reach);
-  }
+  const Eigen::AlignedBox1d heights = heights_of(points, height_unit);
+  const double deepest = std::max({0.0, -heights.min()[0], heights.max()[0]});
   const double width = wraps(points) ? unwrapped_width(points, plan.center().x()) : plan.sizes().maxCoeff();
   // Latitude may come first.
   const Eigen::AlignedBox2d swapped(plan.min().reverse(), plan.max().reverse());
@@ -288,7 +313,7 @@ void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<s
   drop_markers(mesh, lines);
   if (said_.no_data.empty()) remarks_.check_markers(mesh.points);
   const bool depth = is_depth(mesh.points);
-  if (said_.vertical == Vertical::unstated) remarks_.check_sign(depth ? Vertical::depth : Vertical::height);
+  if (said_.vertical == Vertical::unstated) check_remarked_sign(mesh.points, depth);
   const double scale = depth ? -reading_.height_units.metres : reading_.height_units.metres;
   std::size_t missing = 0;
   for (Point& point : mesh.points) {
@@ -342,6 +367,14 @@ std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& poi
   remarks_.check_markers(points);
   if (says_depth_ || says_height_ || reading_.vertical != Vertical::unstated) {
     own.is_depth = is_depth(points);
+    if (says_depth_ && reading_.vertical == Vertical::unstated && frame.is_depth && !own.is_depth &&
+        std::ranges::any_of(points, [](const Point& point) { return point[2] < 0; })) {
+      source_.fail(
+          height_name_.number,
+          "the depths under {} are negative and the surface's are positive, so these points may be above "
+          "the sea or below it; name the column z (positive up) or z (positive down)",
+          quote(height_name_.text));
+    }
   } else if (const Line heights = remarks_.find(&Meaning::says_height);
              heights.number != 0 && frame.is_depth) {
     remarks_.refuse(heights, "speaks of heights, and the surface has depths");
@@ -351,7 +384,7 @@ std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& poi
     if (positive && !frame.is_depth) remarks_.refuse(depths, "speaks of depth, and the surface has heights");
     own.is_depth = positive;
   }
-  remarks_.check_sign(own.is_depth ? Vertical::depth : Vertical::height);
+  check_remarked_sign(points, own.is_depth);
   for (Point& point : points) {
     point = in_degrees ? from_degrees(frame.middle, point)
                        : Point{point[0] * own.plan.metres, point[1] * own.plan.metres, point[2]};

@@ -33,6 +33,8 @@ class Bathymetry {
  private:
   void check_remarked_units(const std::vector<Point>& points, const Unit& usual_plan,
                             const Unit& usual_height) const;
+  void check_remarked_sign(const std::vector<Point>& points, bool depth) const;
+  [[nodiscard]] bool is_local_grid(const std::vector<Point>& points) const;
   [[nodiscard]] Line depth_remark() const;
   void settle_units(const std::vector<Point>& points, std::size_t line);
   void project(std::vector<Point>& points, std::size_t line) const;

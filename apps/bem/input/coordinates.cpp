@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "bem/input/statements.hpp"
 #include "bem/input/summary_rows.hpp"
 
 namespace bem {
@@ -14,7 +15,16 @@ namespace {
 
 using Layout = std::array<std::size_t, 3>;
 
-bool names_an_axis(std::string_view name) { return meaning_of(name).axes.size() == 1; }
+// One axis among the words of a title, as in "North Ridge survey", makes no header.
+bool names_axes(const std::vector<std::string>& names) {
+  const auto axes =
+      std::ranges::count_if(names, [](const std::string& name) { return meaning_of(name).axes.size() == 1; });
+  const auto is_prose = [](const std::string& name) {
+    return name.ends_with(':') ||
+           is_among(" north east long seafloor seabed bathymetry soundings in i en ", lower_case(name));
+  };
+  return axes > 1 || (axes == 1 && std::ranges::none_of(names, is_prose));
+}
 
 // Names such as V1, V2, V3 or field_1, field_2, field_3 say nothing.
 bool are_placeholders(const std::vector<std::string>& names) {
@@ -147,37 +157,76 @@ void take_names(const Source& source, const Table& table, const Layout& layout, 
   }
 }
 
-// Columns such as "z_unit" or "positive". Each of their values is a remark.
+void check_titles_for_order(const Source& source, const Table& table, const Layout& layout,
+                            std::string_view option) {
+  const bool has_header = !are_placeholders(table.names());
+  // Under "Easting", it does not matter what the file calls x.
+  if (has_header && words_of(table.names()[layout[0]]).front() != "x") return;
+  if (const Line title = find_other_order(table.titles(), has_header); title.number != 0) {
+    source.fail(title.number,
+                "{} may give the columns another order; say which are east, north and up with {}",
+                quote(title.text, longest_remark), option);
+  }
+}
+
+// Each value of a column such as "z_unit" or "crs" is a remark. So is a unit, a sign or an EPSG code that
+// fills a column of any name.
 class RemarkColumns {
  public:
-  RemarkColumns(const Table& table, const Layout& layout) {
-    for (std::size_t column = 0; column < table.names().size(); ++column) {
-      const bool remarks = std::ranges::any_of(words_of(table.names()[column]), [](const std::string& word) {
-        return word == "unit" || word == "units" || word == "uom" || word == "positive" ||
-               word == "direction";
-      });
-      if (remarks && std::ranges::count(layout, column) == 0) seen_[column];
+  RemarkColumns(const Table& table, const Layout& layout) : first_line_(table.line()) {
+    for (std::size_t column = 0; column < table.columns(); ++column) {
+      if (std::ranges::count(layout, column) != 0) continue;
+      if (!table.names().empty() && names_a_setting(table.names()[column])) {
+        seen_[column];
+        if (table.dialect().real(table.field(column))) constant_[column] = table.field(column);
+      } else if (is_a_setting(table.field(column))) {
+        constant_[column] = table.field(column);
+      }
     }
   }
 
   void read_row(const Table& table, Bathymetry& bathymetry) {
+    std::erase_if(constant_, [&](const auto& each) {
+      return table.field(each.first) != each.second && !table.field(each.first).empty();
+    });
     for (auto& [column, values] : seen_) {
       const std::string_view value = table.field(column);
       if (means_no_data(value) || table.dialect().real(value) || !values.insert(value).second) continue;
-      bathymetry.take_remarks(
-          std::array{Line{fmt::format("{}: {}", table.names()[column], value), table.line()}});
+      bathymetry.take_remarks(std::array{remark(table, column, value, table.line())});
     }
   }
 
+  void finish(const Table& table, Bathymetry& bathymetry) const {
+    for (const auto& [column, value] : constant_)
+      bathymetry.take_remarks(std::array{remark(table, column, value, first_line_)});
+  }
+
  private:
+  // Two capitals, as in "FM" and "CM", are more often initials.
+  static bool is_a_setting(std::string_view value) {
+    const std::string word = lower_case(value);
+    if (word.size() == 2 && word != value && word != "ft") return false;
+    const Meaning meaning = meaning_of(value);
+    const bool is_unit = word.find_first_of("0123456789") == std::string::npos &&
+                         (parse_unit(value) || (meaning.says_other_unit && words_of(value).size() == 1));
+    return is_unit || meaning.declared_sign != Vertical::unstated || word.starts_with("epsg");
+  }
+
+  static Line remark(const Table& table, std::size_t column, std::string_view value, std::size_t line) {
+    return {table.names().empty() ? std::string(value) : fmt::format("{}: {}", table.names()[column], value),
+            line};
+  }
+
+  std::size_t first_line_;
   std::map<std::size_t, std::set<std::string_view>> seen_;
+  std::map<std::size_t, std::string_view> constant_;  // So far.
 };
 
 }  // namespace
 
 Coordinates read_coordinates(const Source& source, const Reading& reading, Bathymetry& bathymetry,
                              std::size_t most_points, std::string_view columns_option) {
-  Table table(source, reading.answers, {.least_numbers = 3}, names_an_axis);
+  Table table(source, reading.answers, {.least_numbers = 3}, names_axes);
   const Layout layout = find_layout(source, table, reading, columns_option);
   table.use({layout.begin(), layout.end()});
   if (table.may_start_with_column_numbers() || (table.names().empty() && table.row().counts_columns(0, 1)))
@@ -199,7 +248,9 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
     result.points.push_back(point);
     result.lines.push_back(static_cast<std::uint32_t>(table.line()));
   }
+  remark_columns.finish(table, bathymetry);
   bathymetry.take_remarks(table.titles());
+  if (reading.columns.empty()) check_titles_for_order(source, table, layout, columns_option);
   summaries.check(source, reading.answers);
   for (int axis = 0; axis < 3; ++axis) {
     result.account +=

@@ -39,7 +39,8 @@ constexpr std::string_view other_unit_words =
     " mile miles mi nmi nm nautical inch inches chains furlongs cables kft micron microns micrometre "
     "micrometres micrometer micrometers um \xC2\xB5m hectometres hectometers decametres decameters radians "
     "arcsec arcseconds arcmin arcminutes gon faden fuss fu\xC3\x9F pieds pies brasses brazas vadem favner "
-    "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing ";
+    "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing twt "
+    "twtt ";
 constexpr std::string_view no_data_words =
     " nodata missing fill fillvalue null void blank blanked dummy invalid nan land flag flagged unknown bad "
     "undefined empty mask masked none nil absent sentinel ";
@@ -50,20 +51,16 @@ struct UnitWords {
   double metres;
 };
 constexpr std::array<UnitWords, 10> unit_words{
-    {{" m metre metres meter meters ", "metres", 1},
-     {" km kilometre kilometres kilometer kilometers ", "km", 1000},
+    {{" m metre metres meter meters metern mètre mètres metros metri mtr mtrs м метрах ", "metres", 1},
+     {" km kms kilometre kilometres kilometer kilometers ", "km", 1000},
      {" dm decimetre decimetres decimeter decimeters ", "dm", 0.1},
      {" cm centimetre centimetres centimeter centimeters ", "cm", 0.01},
      {" mm millimetre millimetres millimeter millimeters ", "mm", 0.001},
      {" ft feet foot ift ", "feet", 0.3048},
      {" ftus usft sft usfeet ", "us-feet", 1200.0 / 3937},
-     {" yd yard yards ", "yards", 0.9144},
-     {" fm ftm fath fathom fathoms ", "fathoms", 1.8288},
+     {" yd yds yard yards ", "yards", 0.9144},
+     {" fm fms ftm fath fathom fathoms ", "fathoms", 1.8288},
      {" deg degree degrees dd ", "degrees", 0}}};
-
-bool among(std::string_view list, const std::string& word) {
-  return list.find(' ' + word + ' ') != std::string_view::npos;
-}
 
 template <class T>
 void add_once(std::vector<T>& list, const T& item) {
@@ -110,6 +107,10 @@ std::vector<std::string> phrases_of(std::string_view text) {
            {" no value ", " nodata "},
            {" no echo ", " nodata "},
            {" neg ", " negative "},
+           {" zpositive ", " z positive "},
+           {" zdown ", " z down "},
+           {" two way time ", " twt "},
+           {" two way travel ", " twt "},
            {" positive deeper ", " positive down "},
            {" increases with depth ", " positive down "},
            {" increasing with depth ", " positive down "},
@@ -134,7 +135,7 @@ std::vector<std::string> phrases_of(std::string_view text) {
 
 const UnitWords* find_unit(const std::string& word) {
   const auto* const unit =
-      std::ranges::find_if(unit_words, [&](auto each) { return among(each.words, word); });
+      std::ranges::find_if(unit_words, [&](auto each) { return is_among(each.words, word); });
   return unit == unit_words.end() ? nullptr : unit;
 }
 
@@ -165,8 +166,8 @@ bool may_say_inches(std::string_view text, const std::vector<std::string>& words
   const auto in = std::ranges::find(words, "in");
   if (in == words.end() || !meaning.units.empty()) return false;
   const std::string next = in + 1 == words.end() ? "" : in[1];
-  return !among(system_words, next) &&
-         !(among(datum_words, next) && text.find(" in ") != std::string_view::npos);
+  return !is_among(system_words, next) &&
+         !(is_among(datum_words, next) && text.find(" in ") != std::string_view::npos);
 }
 
 // Which way is positive, from "up", "down", "above" and "below", and whether the words are about a sign at
@@ -199,6 +200,18 @@ void find_sign(const std::vector<std::string>& words, Meaning& meaning) {
 
 }  // namespace
 
+bool is_among(std::string_view list, const std::string& word) {
+  return list.find(' ' + word + ' ') != std::string_view::npos;
+}
+
+Word kind_of(const std::string& word) {
+  const auto has_it = [&](std::string_view list) { return is_among(list, word); };
+  if (std::ranges::any_of(axis_words, has_it) || has_it(depth_words) || has_it(plan_words))
+    return Word::quantity;
+  if (find_unit(word) != nullptr) return Word::unit;
+  return has_it(harmless_words) || has_it(" up down ") || parse_number(word) ? Word::harmless : Word::unknown;
+}
+
 std::vector<std::string> words_of(std::string_view text) {
   enum class Kind : std::uint8_t { gap, digit, small, capital };
   std::vector<std::string> words;
@@ -226,37 +239,38 @@ Meaning meaning_of(std::string_view text) {
   bool after_quantity_in = false;  // As after "depths in", where any word may be a unit.
   std::string previous;
   for (const std::string& word : words) {
-    const auto* const axis = std::ranges::find_if(axis_words, [&](auto list) { return among(list, word); });
+    const auto* const axis =
+        std::ranges::find_if(axis_words, [&](auto list) { return is_among(list, word); });
     const UnitWords* const unit = find_unit(word);
-    if (among(depth_words, word)) {
+    if (is_among(depth_words, word)) {
       add_once(meaning.axes, 2);
       meaning.says_depth = true;
     } else if (axis != axis_words.end()) {
       add_once(meaning.axes, static_cast<int>(axis - axis_words.begin()));
-      if (among(angle_words, word)) add_once(meaning.units, degrees);
+      if (is_among(angle_words, word)) add_once(meaning.units, degrees);
     } else if (unit != nullptr) {
       add_once(meaning.units, Unit{std::string(unit->name), unit->metres});
       if (declares) add_once(meaning.declared_units, Unit{std::string(unit->name), unit->metres});
     } else if (word == "down" || word == "up") {
       if (previous == "positive") meaning.unknown.pop_back();
-    } else if (!among(harmless_words, word) && !parse_number(word)) {
+    } else if (!is_among(harmless_words, word) && !parse_number(word)) {
       meaning.unknown.push_back(word);
       // A place has a capital.
       const bool may_be_unit =
           word.ends_with('s') || (word == words.back() && text.find(word) != std::string_view::npos);
       meaning.says_other_unit =
           meaning.says_other_unit ||
-          (after_quantity_in && may_be_unit && !among(" this csv ascii text columns rows order ", word));
+          (after_quantity_in && may_be_unit && !is_among(" this csv ascii text columns rows order ", word));
     }
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
-    meaning.says_plan = meaning.says_plan || among(plan_words, word) || axis < axis_words.begin() + 2;
-    meaning.says_other_unit = meaning.says_other_unit || among(other_unit_words, word);
+    meaning.says_plan = meaning.says_plan || is_among(plan_words, word) || axis < axis_words.begin() + 2;
+    meaning.says_other_unit = meaning.says_other_unit || is_among(other_unit_words, word);
     meaning.says_no_data =
-        meaning.says_no_data || among(no_data_words, word) || (previous == "no" && !parse_number(word));
+        meaning.says_no_data || is_among(no_data_words, word) || (previous == "no" && !parse_number(word));
     after_quantity_in = declares && word == "in";
-    declares = among(before_unit_words, word) || among(depth_words, word) || among(plan_words, word) ||
-               axis != axis_words.end();
+    declares = is_among(before_unit_words, word) || is_among(depth_words, word) ||
+               is_among(plan_words, word) || axis != axis_words.end();
     previous = word;
   }
   meaning.may_say_inches = may_say_inches(text, words, meaning);

@@ -16,6 +16,13 @@ enum class Vertical : std::uint8_t { unstated, height, depth };
 // Lower-case runs of letters or of digits, also cut where a capital follows a small letter.
 std::vector<std::string> words_of(std::string_view text);
 
+// `list` has a blank before and after every word.
+bool is_among(std::string_view list, const std::string& word);
+
+// A quantity is an axis, or a word such as "coordinates".
+enum class Word : std::uint8_t { quantity, unit, harmless, unknown };
+Word kind_of(const std::string& word);
+
 struct Meaning {
   std::vector<int> axes;    // 0, 1 and 2 for x, y and z, in the order of their first mention.
   std::vector<Unit> units;  // Each one once.

@@ -10,6 +10,7 @@ namespace bem {
 namespace {
 
 constexpr double largest_coordinate = 1e12;
+constexpr double shortest_cell = 1e-30;
 
 Eigen::Vector3d to_vector(const Point& point) { return {point[0], point[1], point[2]}; }
 
@@ -23,6 +24,9 @@ void check_shape(const Source& source, const Mesh& mesh, std::size_t triangle, s
   }
   const double longest_squared =
       std::max({(b - a).squaredNorm(), (c - b).squaredNorm(), (a - c).squaredNorm()});
+  if (longest_squared < shortest_cell * shortest_cell && (a != b || b != c))
+    source.fail(line, "triangle {} is under {:g} m long; is the mesh in another unit?", triangle + 1,
+                shortest_cell);
   if ((b - a).cross(c - a).norm() <= 1e-10 * longest_squared) {
     source.fail(line, "triangle {} has zero area: its corners coincide or lie on one line", triangle + 1);
   }
@@ -42,7 +46,7 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
   remarks.add(lines);
   const Remarks::Choice choice{unit, reading.units.stated() ? Remarks::By::user : Remarks::By::nobody};
   remarks.check_units(choice, choice, false);
-  remarks.check_sign(Vertical::height);
+  remarks.check_sign(Vertical::height, false);
   for (Point& point : mesh.points) {
     for (double& coordinate : point) coordinate *= unit.metres;
   }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <regex>
 
+#include "bem/input/statements.hpp"
+
 namespace bem {
 namespace {
 
@@ -37,7 +39,7 @@ bool rescales(const Line& line) {
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
       R"(([,:=] ?|\b[xyz]_|\bin )in\.? ?$|)"
-      R"((kilo|[cz]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[cz][^ ]{1,2})m(?!et(er|re)s?\b)[^ ]{1,2}te?r)",
+      R"((?!(kilo|centi|milli|deci)met(er|re)s?\b)(kilo|[czs]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[czs][^ ]{1,2})m[^ ]{1,2}te?r)",
       std::regex::icase);
   return matches(as_plain_setting(line), pattern);
 }
@@ -46,7 +48,7 @@ bool rescales(const Line& line) {
 // Mercator and the British grid.
 bool names_other_system(const Line& line) {
   static const std::regex pattern(
-      R"(epsg[^0-9]{0,8}([0-9]+ *\+ *(?!(5703|5714|3855|5773)\b)|)"
+      R"((epsg|srid|\b[cs]rs(?=\W+[0-9]{4}))[^0-9]{0,8}([0-9]+ *\+ *(?!(5703|5714|3855|5773)\b)|)"
       R"((?!(4326|4258|4269|32[67][0-6][0-9]|2(30|58)[23][0-9]|269[0-2][0-9]|283[45][0-9]|3857|3395|27700)\b))[0-9])",
       std::regex::icase);
   return matches(line, pattern);
@@ -95,7 +97,10 @@ void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_
   if (plan.by == By::user && height.by == By::user) return;
   const char* const options = kind_ == Kind::mesh ? "--units" : "--units and --height-units";
   for (const auto& [line, meaning] : remarks_) {
-    if (meaning.says_other_unit || rescales(line) || (plan.by == By::nobody && names_other_system(line)))
+    const bool may_name_unit = (plan.by == By::nobody || height.by == By::nobody) &&
+                               (qualifies_an_axis(line.text) || speaks_of_unknown_units(line.text));
+    if (meaning.says_other_unit || may_name_unit || rescales(line) || has_a_factor(line.text) ||
+        (plan.by == By::nobody && names_other_system(line)))
       refuse(line, "names a unit or a scale that is not understood", options);
     for (const Unit& unit : meaning.units) {
       if (unit.is_degrees() ? may_be_degrees && plan.by == By::nobody && plan.unit != unit
@@ -109,10 +114,11 @@ void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_
   }
 }
 
-void Remarks::check_sign(Vertical used) const {
+void Remarks::check_sign(Vertical used, bool is_doubtful) const {
   for (const auto& [line, meaning] : remarks_) {
-    const bool fits =
-        meaning.declared_sign == Vertical::unstated ? !reverses_sign(line) : meaning.declared_sign == used;
+    const bool fits = meaning.declared_sign == Vertical::unstated
+                          ? !reverses_sign(line) && !(is_doubtful && speaks_of_a_sign(line.text))
+                          : meaning.declared_sign == used;
     if (fits) continue;
     refuse(line,
            fmt::format("names a sign, but z would be read as positive {}",

@@ -27,7 +27,8 @@ class Remarks {
   void add(std::span<const Line> lines);
 
   void check_units(const Choice& plan, const Choice& height, bool may_be_degrees) const;
-  void check_sign(Vertical used) const;
+  // With `is_doubtful`, a remark on the sign must also be understood.
+  void check_sign(Vertical used, bool is_doubtful) const;
   // `points` have their heights as in the file.
   void check_markers(std::span<const Point> points) const;
 

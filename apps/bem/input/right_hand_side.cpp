@@ -76,7 +76,8 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
   Columns at_cells{.rows = mesh.cells(),
                    .count = at_points.count,
                    .is_complex = at_points.is_complex,
-                   .account = at_points.account};
+                   .account = at_points.account,
+                   .scaling = at_points.scaling};
   at_cells.values.resize(at_cells.rows * at_cells.count);
   for (std::size_t column = 0; column < at_cells.count; ++column) {
     for (std::size_t corner = 0; corner < mesh.corners.size(); ++corner) {
@@ -90,7 +91,10 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
 
 Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles,
                  const Answers& answers) {
-  Table table(source, answers, {.columns = roles.size()}, names_a_column);
+  Table table(source, answers, {.columns = roles.size()}, [](const std::vector<std::string>& names) {
+    return std::ranges::any_of(names,
+                               [](const std::string& name) { return !name.empty() && names_a_column(name); });
+  });
   std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
   if (roles.empty() && !table.names().empty()) drop_text_columns(table, loads);
   if (loads.empty())
@@ -178,6 +182,9 @@ Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std:
       fmt::format("{}: {} {} right-hand side{}{}, with a row for each {}{}", source.name, columns.count,
                   columns.is_complex ? "complex" : "real", columns.count == 1 ? "" : "s", columns.account,
                   columns.rows == mesh.cells() ? "cell" : "point", columns.remarks);
+  const hmatrix::View<Complex> values{columns.values.data(), static_cast<hmatrix::Index>(columns.rows),
+                                      static_cast<hmatrix::Index>(columns.count)};
+  columns.scaling = hmatrix::Scaling::apply(hmatrix::Doubles::of(values));
   if (columns.rows != mesh.cells()) columns = mean_of_corners(columns, mesh);
   const auto bad =
       std::ranges::find_if(columns.values, [](Complex v) { return !std::isfinite(v.real() + v.imag()); });

@@ -51,7 +51,7 @@ std::vector<std::string> join_brackets(const std::vector<std::string_view>& word
 
 }  // namespace
 
-Table::Table(const Source& source, const Answers& answers, Needs needs, Test is_name)
+Table::Table(const Source& source, const Answers& answers, Needs needs, Test are_names)
     : source_(source),
       answers_(&answers),
       shape_(find_shape(source, answers, needs)),
@@ -77,7 +77,7 @@ Table::Table(const Source& source, const Answers& answers, Needs needs, Test is_
   const bool counts_rows =
       needs.least_numbers == 1 && first_.fields[0] == "1" && ahead.next() && ahead->fields[0] == "2";
   has_row_labels_ = counts_rows || (first_.text.starts_with('"') && !first_.text.ends_with('"'));
-  find_header(is_name);
+  find_header(are_names);
   for (const Record& point : points) {
     if (point.line != header_line_) ask_about_lines(source, std::array{point.line}, point.text, "a title");
   }
@@ -124,7 +124,7 @@ std::vector<std::string> Table::split_names(const Line& line) const {
 }
 
 // The header is the last line that fits, with the row of units below it if there is one.
-void Table::find_header(Test is_name) {
+void Table::find_header(Test are_names) {
   std::vector<std::string> units;
   std::size_t units_at = 0;
   bool adjacent = true;  // Only comments lie between this line and the data.
@@ -136,7 +136,7 @@ void Table::find_header(Test is_name) {
     };
     const std::size_t numbers =
         count([&](const std::string& name) { return dialect().value(name).has_value(); });
-    const bool known = count([&](const std::string& name) { return !name.empty() && is_name(name); }) != 0;
+    const bool known = are_names(names);
     const bool by_blanks =
         line.text.find_first_of(",;|\t") == std::string::npos && dialect().separator != ' ';
     const bool is_header = !names.empty() && (known || (adjacent && !line.is_comment && !by_blanks) ||

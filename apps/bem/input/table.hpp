@@ -8,11 +8,11 @@ namespace bem {
 
 class Table {
  public:
-  using Test = bool (*)(std::string_view);
+  using Test = bool (*)(const std::vector<std::string>&);
 
-  // A row of names is one that has a name for each column. A comment counts only if `is_name` accepts one of
+  // A row of names is one that has a name for each column. A comment counts only if `are_names` accepts
   // them. `answers` must outlive this.
-  Table(const Source& source, const Answers& answers, Needs needs, Test is_name);
+  Table(const Source& source, const Answers& answers, Needs needs, Test are_names);
 
   [[nodiscard]] const Dialect& dialect() const { return shape_.dialect; }
   [[nodiscard]] std::size_t columns() const { return shape_.columns; }
@@ -45,7 +45,7 @@ class Table {
   [[nodiscard]] bool may_be_damaged_row(const Record& record) const;
   [[nodiscard]] bool has_used_numbers(const Record& record) const;
   [[nodiscard]] std::vector<std::string> split_names(const Line& line) const;
-  void find_header(Test is_name);
+  void find_header(Test are_names);
   void check_row() const;
 
   Source source_;

@@ -9,17 +9,36 @@
 #include <cmath>
 #include <cstdint>
 #include <numbers>
+#include <type_traits>
 
 namespace bem {
+// IEEE 754's quadruple precision, in software.
+using Quad = __float128;
+
+template <class Real>
+Real square_root(Real x) {
+  if constexpr (std::is_same_v<Real, Quad>) {
+    const Quad guess = std::sqrt(static_cast<long double>(x));
+    return x == 0 ? x : (guess + x / guess) / 2;
+  } else {
+    return std::sqrt(x);
+  }
+}
+
+template <class Real>
+Real magnitude(Real x) {
+  return x < 0 ? -x : x;
+}
+
 namespace detail {
 
 // The coefficients sign^k / (first + step k)! or, without `factorial`, sign^k / (first + step k).
-template <std::size_t count>
-constexpr std::array<double, count> series(int first, int step, double sign, bool factorial) {
-  std::array<double, count> coefficients{};
-  double numerator = 1;
-  for (double& coefficient : coefficients) {
-    double denominator = factorial ? 1 : first;
+template <std::size_t count, class Real = double>
+constexpr std::array<Real, count> series(int first, int step, double sign, bool factorial) {
+  std::array<Real, count> coefficients{};
+  Real numerator = 1;
+  for (Real& coefficient : coefficients) {
+    Real denominator = factorial ? 1 : first;
     for (int factor = 2; factorial && factor <= first; ++factor) denominator *= factor;
     coefficient = numerator / denominator;
     numerator *= sign;
@@ -28,17 +47,31 @@ constexpr std::array<double, count> series(int first, int step, double sign, boo
   return coefficients;
 }
 
-template <std::size_t count>
-inline double polynomial(const std::array<double, count>& coefficients, double x) {
-  double sum = coefficients[count - 1];
+// Only doubles have an instruction for it.
+template <class Real>
+inline Real multiply_add(Real a, Real b, Real c) {
+  if constexpr (std::is_same_v<Real, double>) return std::fma(a, b, c);
+  return a * b + c;
+}
+
+template <class Real, std::size_t count>
+inline Real polynomial(const std::array<Real, count>& coefficients, Real x) {
+  Real sum = coefficients[count - 1];
 #pragma GCC unroll 16
-  for (std::size_t power = count - 1; power > 0; --power) sum = std::fma(sum, x, coefficients[power - 1]);
+  for (std::size_t power = count - 1; power > 0; --power) sum = multiply_add(sum, x, coefficients[power - 1]);
   return sum;
 }
+
+// How many more terms than for a double the series of logarithm() and angle() need.
+template <class Real>
+inline constexpr std::size_t more_terms = std::is_same_v<Real, Quad>          ? 12
+                                          : std::is_same_v<Real, long double> ? 2
+                                                                              : 0;
 
 // Adding this leaves the nearest integer in the low bits of the sum.
 inline constexpr double rounder = 0x1.8p52;
 inline constexpr double ln2_low = 2.3190468138462996e-17;
+inline constexpr double pi_low = 1.2246467991473532e-16;
 
 }  // namespace detail
 
@@ -73,26 +106,28 @@ inline double exponential(double x) {
          std::bit_cast<double>((std::bit_cast<std::uint64_t>(shifted) + 1023) << 52);
 }
 
-// Requires: x is positive, finite and not subnormal.
-inline double logarithm(double x) {
-  constexpr auto coefficients = detail::series<11>(1, 2, 1, false);
-  const auto bits = std::bit_cast<std::int64_t>(x);
+// Requires: 1e-300 < x < 1e300.
+template <class Real>
+Real logarithm(Real x) {
+  static constexpr auto coefficients = detail::series<11 + detail::more_terms<Real>, Real>(1, 2, 1, false);
+  const auto bits = std::bit_cast<std::int64_t>(static_cast<double>(x));
   const std::int64_t exponent = (bits - std::bit_cast<std::int64_t>(std::numbers::sqrt2 / 2)) >> 52;
-  const auto mantissa = std::bit_cast<double>(bits - (exponent << 52));
-  const double ratio = (mantissa - 1) / (mantissa + 1);
-  return std::fma(static_cast<double>(exponent), std::numbers::ln2,
-                  2 * ratio * detail::polynomial(coefficients, ratio * ratio));
+  const Real mantissa = x * std::bit_cast<double>((1023 - exponent) << 52);
+  const Real ratio = (mantissa - 1) / (mantissa + 1);
+  return detail::multiply_add(static_cast<Real>(exponent), Real{std::numbers::ln2} + detail::ln2_low,
+                              2 * ratio * detail::polynomial(coefficients, ratio * ratio));
 }
 
 // The angle of the point (x, y) from the x axis. Requires: y >= 0 and the point is not the origin.
-inline double angle(double y, double x) {
-  constexpr auto coefficients = detail::series<12>(1, 2, -1, false);
+template <class Real>
+Real angle(Real y, Real x) {
+  static constexpr auto coefficients = detail::series<12 + detail::more_terms<Real>, Real>(1, 2, -1, false);
   // Each step halves the angle.
-  double adjacent = std::abs(x);
-  for (int step = 0; step < 3; ++step) adjacent += std::sqrt(adjacent * adjacent + y * y);
-  const double tangent = y / adjacent;
-  const double acute = 8 * tangent * detail::polynomial(coefficients, tangent * tangent);
-  return x < 0 ? std::numbers::pi - acute : acute;
+  Real adjacent = magnitude(x);
+  for (int step = 0; step < 3; ++step) adjacent += square_root(adjacent * adjacent + y * y);
+  const Real tangent = y / adjacent;
+  const Real acute = 8 * tangent * detail::polynomial(coefficients, tangent * tangent);
+  return x < 0 ? Real{std::numbers::pi} + detail::pi_low - acute : acute;
 }
 
 }  // namespace bem

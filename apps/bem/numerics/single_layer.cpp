@@ -1,36 +1,52 @@
 #include "bem/numerics/single_layer.hpp"
 
 #include <Eigen/Geometry>
-#include <numbers>
 
 #include "bem/numerics/elementary.hpp"
+#include "bem/numerics/former_entries.hpp"
 
 namespace bem {
 namespace {
 
 using Vector = Eigen::Vector3d;
 
-constexpr double quarter_over_pi = std::numbers::inv_pi / 4;
 // In distances from a triangle's centre to its farthest corner. Beyond it the one-point rule errs by under
 // 1%.
 constexpr double reach = 4;
+// A regular mesh has centres at exactly that distance. They are beyond it, whichever way they round.
+constexpr double inside_reach = 1 - 0x1p-48;
 
 Vector to_vector(const Point& point) { return {point[0], point[1], point[2]}; }
 
+Place centre_of(const SingleLayer& layer, Index i) {
+  const auto& [x, y, z] = layer.remainders;
+  return {{layer.x[i], layer.y[i], layer.z[i]}, x.empty() ? Point{} : Point{x[i], y[i], z[i]}};
+}
+
+template <bool of_triangles = true>
 double squared_distance(const SingleLayer& layer, Index i, Index j) {
-  const double x = layer.x[i] - layer.x[j];
-  const double y = layer.y[i] - layer.y[j];
-  const double z = layer.z[i] - layer.z[j];
+  double x = layer.x[i] - layer.x[j];
+  double y = layer.y[i] - layer.y[j];
+  double z = layer.z[i] - layer.z[j];
+  if constexpr (of_triangles) {
+    x += layer.remainders[0][i] - layer.remainders[0][j];
+    y += layer.remainders[1][i] - layer.remainders[1][j];
+    z += layer.remainders[2][i] - layer.remainders[2][j];
+  }
   return std::fma(x, x, std::fma(y, y, z * z));
 }
 
 // The steps are template arguments so that the loop vectorises. Two cells at one place give an infinity.
-template <class T, Index target_step, Index source_step>
-[[gnu::always_inline]] inline void point_rule(const SingleLayer layer, Index target, Index source,
-                                              double* __restrict out, Index count) {
+// Returns how many of the targets are within reach.
+template <class T, bool of_triangles, Index target_step, Index source_step>
+[[gnu::always_inline]] inline Index point_rule(const SingleLayer layer, Index target, Index source,
+                                               double* __restrict out, Index count) {
+  Index near = 0;
   for (Index n = 0; n < count; ++n) {
-    const double distance =
-        std::sqrt(squared_distance(layer, target + n * target_step, source + n * source_step));
+    const double squared_gap =
+        squared_distance<of_triangles>(layer, target + n * target_step, source + n * source_step);
+    if constexpr (of_triangles) near += squared_gap < layer.squared_reach[source + n * source_step] ? 1 : 0;
+    const double distance = std::sqrt(squared_gap);
     const double size = quarter_over_pi / distance;
     if constexpr (is_complex<T>) {
       const auto [sine, cosine] = sine_cosine(layer.wavenumber * distance);
@@ -40,6 +56,7 @@ template <class T, Index target_step, Index source_step>
       out[n] = size;
     }
   }
+  return near;
 }
 
 // (exp(i k r) - 1) / (4 pi r), in a form that does not cancel however small r is.
@@ -49,9 +66,12 @@ Complex smooth_part(double wavenumber, double distance) {
   return Complex(-sine, cosine) * (2 * quarter_over_pi * sine / distance);
 }
 
-template <class T>
-T near_entry(const SingleLayer& layer, const Point& target, Index source, double distance) {
-  const double mean = triangle_potential(layer.corners[source], target) / layer.area[source];
+template <class T, Integrals integrals = Integrals::operator_itself>
+T near_entry(const SingleLayer& layer, const Place& target, Index source, double distance) {
+  const Corners& triangle = layer.corners[source];
+  const double mean = (integrals == Integrals::former ? former_potential(triangle, target.rounded)
+                                                      : triangle_potential(triangle, target)) /
+                      layer.area[source];
   if constexpr (is_complex<T>) {
     return mean + smooth_part(layer.wavenumber, distance);
   } else {
@@ -63,15 +83,16 @@ T near_entry(const SingleLayer& layer, const Point& target, Index source, double
 // triangle's second moments times the kernel's second derivatives.
 template <class T>
 T defect_entry(const SingleLayer& layer, Index i, Index j) {
-  const Vector centre(layer.x[j], layer.y[j], layer.z[j]);
-  const Vector offset = Vector(layer.x[i], layer.y[i], layer.z[i]) - centre;
+  const Place centre = centre_of(layer, j);
+  const Vector offset = to_vector(centre_of(layer, i) - centre);
   const double squared_gap = squared_distance(layer, i, j);
   const double distance = std::sqrt(squared_gap);
   if (squared_gap < layer.squared_reach[j]) {
     T defect{};
     if constexpr (is_complex<T>) {
       for (const Point& corner : layer.corners[j])
-        defect += smooth_part(layer.wavenumber, (offset - (to_vector(corner) - centre) / 2).norm()) / 3.0;
+        defect +=
+            smooth_part(layer.wavenumber, (offset - to_vector(Place{corner} - centre) / 2).norm()) / 3.0;
       defect -= smooth_part(layer.wavenumber, distance);
     }
     return defect;
@@ -79,7 +100,7 @@ T defect_entry(const SingleLayer& layer, Index i, Index j) {
   double along = 0;
   double trace = 0;
   for (const Point& corner : layer.corners[j]) {
-    const Vector arm = to_vector(corner) - centre;
+    const Vector arm = to_vector(Place{corner} - centre);
     along += squared(arm.dot(offset));
     trace += arm.squaredNorm();
   }
@@ -103,14 +124,17 @@ void evaluate_line(const SingleLayer& layer, Index target, Index source, View<T>
     return;
   }
   // A complex entry is written as two doubles.
-  point_rule<T, target_step, source_step>(layer, target, source, reinterpret_cast<double*>(out.data),
-                                          out.rows);
-  for (Index n = 0; !layer.corners.empty() && n < out.rows; ++n) {
+  auto* const numbers = reinterpret_cast<double*>(out.data);
+  const Index near =
+      layer.corners.empty()
+          ? point_rule<T, false, target_step, source_step>(layer, target, source, numbers, out.rows)
+          : point_rule<T, true, target_step, source_step>(layer, target, source, numbers, out.rows);
+  for (Index n = 0; near != 0 && n < out.rows; ++n) {
     const Index i = target + n * target_step;
     const Index j = source + n * source_step;
     const double squared = squared_distance(layer, i, j);
     if (squared >= layer.squared_reach[j] || i == j) continue;
-    out.data[n] = near_entry<T>(layer, {layer.x[i], layer.y[i], layer.z[i]}, j, std::sqrt(squared));
+    out.data[n] = near_entry<T, integrals>(layer, centre_of(layer, i), j, std::sqrt(squared));
   }
   // Where the line crosses the matrix's diagonal.
   const Index gap = (source - target) * (target_step - source_step);
@@ -123,44 +147,14 @@ void evaluate_line(const SingleLayer& layer, Index target, Index source, View<T>
 
 }  // namespace
 
-// A sum over the edges of logarithms, less the height times the solid angle.
-double triangle_potential(const Corners& triangle, const Point& point) {
-  std::array<Vector, 3> to;
-  std::array<double, 3> distance{};
-  for (std::size_t corner = 0; corner < 3; ++corner) {
-    to[corner] = to_vector(triangle[corner]) - to_vector(point);
-    distance[corner] = to[corner].norm();
-  }
-  const Vector doubled_area = (to[1] - to[0]).cross(to[2] - to[0]);
-  const Vector normal = doubled_area.normalized();
-  double integral = 0;
-  double cosine_part = distance[0] * distance[1] * distance[2];
-  for (std::size_t from = 0; from < 3; ++from) {
-    const std::size_t next = (from + 1) % 3;
-    const double length = (to[next] - to[from]).norm();
-    const double around = distance[from] + distance[next];
-    // On the edge itself the logarithm is infinite, but its factor is zero.
-    if (around - length > 1e-15 * around) {
-      integral +=
-          to[from].cross(to[next]).dot(normal) / length * logarithm((around + length) / (around - length));
-    }
-    cosine_part += to[from].dot(to[next]) * distance[(from + 2) % 3];
-  }
-  const double sine_part = std::abs(to[0].dot(doubled_area));
-  if (sine_part > 0) integral -= std::abs(to[0].dot(normal)) * 2 * angle(sine_part, cosine_part);
-  return integral * quarter_over_pi;
-}
-
 Cell triangle_cell(const Corners& triangle) {
-  const Vector a = to_vector(triangle[0]);
-  const Vector b = to_vector(triangle[1]);
-  const Vector c = to_vector(triangle[2]);
-  const Vector middle = (a + b + c) / 3;
-  const Point centre{middle.x(), middle.y(), middle.z()};
-  const double area = (b - a).cross(c - a).norm() / 2;
-  const double farthest =
-      std::max({(a - middle).squaredNorm(), (b - middle).squaredNorm(), (c - middle).squaredNorm()});
-  return {centre, area, triangle_potential(triangle, centre) / area, reach * reach * farthest};
+  const Place centre = triangle_centre(triangle);
+  const double area = triangle_area(triangle);
+  double farthest = 0;
+  for (const Point& corner : triangle)
+    farthest = std::max(farthest, to_vector(Place{corner} - centre).squaredNorm());
+  return {centre.rounded, area, triangle_potential(triangle, centre) / area,
+          inside_reach * reach * reach * farthest, centre.remainder};
 }
 
 Cell disc_cell(const Point& centre, double area) {
@@ -168,11 +162,10 @@ Cell disc_cell(const Point& centre, double area) {
 }
 
 Complex potential_at(const SingleLayer& layer, const Point& target, Index source) {
-  const double squared_gap = squared(target[0] - layer.x[source]) + squared(target[1] - layer.y[source]) +
-                             squared(target[2] - layer.z[source]);
+  const double squared_gap = to_vector(Place{target} - centre_of(layer, source)).squaredNorm();
   const double distance = std::sqrt(squared_gap);
   if (!layer.corners.empty() && squared_gap < layer.squared_reach[source])
-    return near_entry<Complex>(layer, target, source, distance);
+    return near_entry<Complex>(layer, {target}, source, distance);
   // A disc's potential is nowhere above that at its centre.
   if (layer.corners.empty() && quarter_over_pi > distance * layer.diagonal[source])
     return layer.diagonal[source] + smooth_part(layer.wavenumber, distance);
@@ -202,7 +195,8 @@ std::vector<typename Entries<T>::Line> OperatorBlock<T, integrals>::rough_lines(
   if (layer_.corners.empty()) return lines;
   const Span targets = transposed_ ? columns_ : rows_;
   const Span sources = transposed_ ? rows_ : columns_;
-  const auto centre = [&](Index cell) { return Vector(layer_.x[cell], layer_.y[cell], layer_.z[cell]); };
+  const Place origin = centre_of(layer_, targets.first);
+  const auto centre = [&](Index cell) { return to_vector(centre_of(layer_, cell) - origin); };
   Eigen::AlignedBox3d box;
   for (Index n = 0; n < targets.count; ++n) box.extend(centre(targets.first + n));
   for (Index n = 0; n < sources.count; ++n) {
@@ -217,5 +211,7 @@ template class OperatorBlock<double>;
 template class OperatorBlock<Complex>;
 template class OperatorBlock<double, Integrals::defect>;
 template class OperatorBlock<Complex, Integrals::defect>;
+template class OperatorBlock<double, Integrals::former>;
+template class OperatorBlock<Complex, Integrals::former>;
 
 }  // namespace bem

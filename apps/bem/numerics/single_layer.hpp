@@ -9,7 +9,7 @@
 #include <array>
 #include <span>
 
-#include "bem/mesh.hpp"
+#include "bem/numerics/triangle.hpp"
 #include "hmatrix/numerics/cross_approximation.hpp"
 
 namespace bem {
@@ -31,26 +31,23 @@ Scalar to_scalar(Complex value) {
   }
 }
 
-using Corners = std::array<Point, 3>;
-
-// The integral of 1 / (4 pi r) over a triangle, for a point anywhere.
-double triangle_potential(const Corners& triangle, const Point& point);
-
 // What the operator needs to know of one cell.
 struct Cell {
   Point centre;
   double area;
   double diagonal;  // The mean of 1 / (4 pi r) over the cell, from its own centre.
   double squared_reach;
+  Point remainder{};  // Of the centre, as in a Place.
 };
 
 Cell triangle_cell(const Corners& triangle);
 // A cell known only by its centre and area, which acts on itself as a disc would and has no reach.
 Cell disc_cell(const Point& centre, double area);
 
-// One entry for each cell in each array. The last three are empty if no cell has any reach.
+// One entry for each cell in each array. Those from squared_reach on are empty if no cell has any reach.
 struct SingleLayer {
-  std::span<const double> x, y, z, diagonal, squared_reach, area;
+  std::span<const double> x, y, z, diagonal, area, squared_reach;
+  std::array<std::span<const double>, 3> remainders;
   std::span<const Corners> corners;
   double wavenumber = 0;
 };
@@ -59,8 +56,8 @@ struct SingleLayer {
 Complex potential_at(const SingleLayer& layer, const Point& target, Index source);
 
 // Which entries a block has. The defect is what exact integrals would add to the operator's, to second order
-// in the size of the triangles.
-enum class Integrals : std::uint8_t { operator_itself, defect };
+// in the size of the triangles. For `former`, see former_potential().
+enum class Integrals : std::uint8_t { operator_itself, defect, former };
 
 // A block of the operator, or of its transpose.
 template <class T, Integrals integrals = Integrals::operator_itself>

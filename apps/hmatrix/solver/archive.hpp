@@ -2,7 +2,7 @@
 #pragma once
 
 #include "hmatrix/solver/factorization.hpp"
-#include "hmatrix/solver/records.hpp"
+#include "hmatrix/solver/fingerprint.hpp"
 
 namespace hmatrix {
 
@@ -16,7 +16,8 @@ class Archive {
       sides.push_back(troth::spawn<save_block>(at(lu.plan(), root), lu.plan(), root,
                                                side == Side::lower ? lu.factors.lower : lu.factors.upper));
     }
-    return troth::spawn<start_index>(name, fingerprint_of(lu), troth::spawn<concatenate>(sides));
+    return troth::spawn<start_index>(name, Fingerprint<Op>::of(lu.matrix, lu.accuracy),
+                                     troth::spawn<concatenate>(sides));
   }
 
   // `name` is one of the job's inputs.
@@ -25,7 +26,7 @@ class Archive {
     const Factorization<Op> lu{matrix, accuracy, {}};
     const auto bytes =
         troth::input(name, 0, std::min<std::uint64_t>(sizeof(records::Header), troth::input_size(name)));
-    return troth::spawn<read_index>(lu, name, bytes, fingerprint_of(lu));
+    return troth::spawn<read_header>(lu, name, bytes);
   }
 
  private:
@@ -40,45 +41,6 @@ class Archive {
   };
 
   static troth::hints at(const Plan<K>& plan, const BlockId& id) { return plan.at(Job::sum, id); }
-
-  // Every entry counts. For a smooth operator, the outline and the panels on the diagonal stand for the rest.
-  static troth::future<records::Fingerprints> fingerprint_of(const Factorization<Op>& lu) {
-    const Hierarchy<Op>& matrix = lu.matrix;
-    const auto panels = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      const Range rows = matrix.rows_of(panel);
-      return troth::spawn<hash_entries>(hints, matrix.op_of(panel),
-                                        Block{rows, matrix.smooth ? rows : matrix.layout.tree.range({})});
-    });
-    return troth::spawn<fingerprint>(matrix.layout, lu.accuracy, matrix.op, matrix.boxes, panels);
-  }
-
-  static std::uint64_t hash_entries(const Op& op, Block block) {
-    std::uint64_t hash = 0;
-    op.entries(block).for_each_tile([&](Index /*row*/, Index /*column*/, View<T> tile) {
-      for (Index j = 0; j < tile.columns; ++j)
-        hash = records::checksum(std::as_bytes(std::span(&tile(0, j), tile.rows)), hash);
-    });
-    return hash;
-  }
-
-  static records::Fingerprints fingerprint(const Layout& layout, Accuracy accuracy, const Op& op,
-                                           const Boxes& boxes, const std::vector<std::uint64_t>& panels) {
-    const std::uint32_t unknowns = layout.tree.unknowns;
-    const auto settings =
-        std::to_array<double>({1.0 * layout.tree.leaf_level, 1.0 * layout.tree.panel_level, layout.eta,
-                               1.0 * layout.low_rank_terms, accuracy.tolerance, 1.0 * accuracy.max_rank});
-    std::uint64_t hash =
-        records::checksum(std::as_bytes(boxes.span()), records::checksum(std::as_bytes(std::span(settings))));
-    std::uint64_t complex_hash = hash;
-    std::vector<T> line(unknowns);
-    for (const Direction direction : {Direction::diagonal, Direction::across}) {
-      op.entries({{0, unknowns}, {0, unknowns}}).evaluate(0, 0, direction, {line.data(), unknowns, 1});
-      hash = records::checksum(std::as_bytes(std::span(line)), hash);
-      const std::vector<Complex> complex_line(line.begin(), line.end());
-      complex_hash = records::checksum(std::as_bytes(std::span(complex_line)), complex_hash);
-    }
-    return {hash, complex_hash, records::checksum(std::as_bytes(std::span(panels)), hash)};
-  }
 
   static Listing record_of(const BlockId& id, const troth::future<Bytes>& record) {
     return {{record}, {troth::spawn<records::describe>(id, record)}};
@@ -126,17 +88,27 @@ class Archive {
     return all;
   }
 
-  static troth::file start_index(const std::string& name,
-                                 const troth::future<records::Fingerprints>& fingerprint, Listing listing) {
+  static troth::file start_index(const std::string& name, const troth::future<std::uint64_t>& fingerprint,
+                                 Listing listing) {
     listing.records.insert(listing.records.begin(),
                            troth::spawn<records::pack_index>(fingerprint, listing.index));
     return {name, {}, std::move(listing.records)};
   }
 
+  static troth::future<Factorization<Op>> read_header(const Factorization<Op>& lu, const std::string& name,
+                                                      const Bytes& start) {
+    const records::Header header = records::unpack_header(name, start);
+    return troth::spawn<read_index>(lu, name, header, Fingerprint<Op>::match(lu.matrix, lu.accuracy, header));
+  }
+
   static troth::future<Factorization<Op>> read_index(const Factorization<Op>& lu, const std::string& name,
-                                                     const Bytes& start, records::Fingerprints fingerprints) {
-    const records::Header header = records::unpack_header(name, start, fingerprints);
-    const bool real_parts = !is_complex<T> && header.fingerprint == fingerprints.complex_outline;
+                                                     const records::Header& header, Match match) {
+    if (match == Match::none)
+      throw troth::user_error(name +
+                              ": these factors are of another matrix, or were made with other settings");
+    // Those were made from squares that left a double's range.
+    if (match == Match::unscaled) return troth::ready(factor(lu.matrix, lu.accuracy));
+    const bool real_parts = match == Match::as_complex;
     if (header.records > (troth::input_size(name) - sizeof header) / sizeof(records::Entry))
       records::refuse_damaged(name);
     return troth::spawn<load_blocks>(

@@ -78,10 +78,19 @@ concept Operator = requires(const Op& op, Block block, std::uint32_t row) {
   { op.weight(row) } -> std::convertible_to<double>;
 };
 
-// An operator or a kernel with `static constexpr bool smooth = true` vouches that a sample of a far block
-// shows all that is in it, but for its rough lines. Of any other, every entry is read.
+// For an operator or a kernel with `static constexpr bool smooth = true`, the first factors are made from
+// samples of the far blocks. That is a guess, which no check shares: a kernel of short range is analytic too,
+// and a few entries are all that its far blocks hold.
 template <class Op>
 inline constexpr bool is_smooth = requires { requires Op::smooth; };
+
+// An operator that is also `scale_free` falls off as a power of the distance, so no entry of a far block
+// stands out but on its rough lines. And identity() is a hash of all that its entries follow from.
+template <class Op>
+inline constexpr bool is_scale_free = requires(const Op& op) {
+  requires Op::scale_free;
+  op.identity();
+};
 
 template <Operator Op>
 struct Policy : Arithmetic<typename Op::Scalar> {

@@ -25,26 +25,22 @@ std::vector<double> tails_of(const CrossApproximation<T>& cross) {
 
 template <class T>
 bool Band<T>::add(std::uint32_t row, std::uint32_t column, const Entries<T>& entries, bool far,
-                  Fineness fineness, View<const T> x, View<T> y) {
-  x = x.row_range(column, entries.columns());
-  y = y.row_range(row, entries.rows());
+                  Fineness fineness) {
   if (!far) {
-    const Scratch<T> leaf(y.rows, x.rows);
+    const Scratch<T> leaf(entries.rows(), entries.columns());
     entries.evaluate_all(leaf);
-    multiply(y, leaf, x, Store::add);
     terms.push_back({row, column, 1});
     factors.push_back(
         Matrix<T>::copy_of(leaf, fineness.kept >= float_error ? Precision::single : Precision::full));
     return true;
   }
-  std::optional<CrossApproximation<T>> found(std::in_place, entries, fineness.found, fineness.check,
+  std::optional<CrossApproximation<T>> found(std::in_place, entries, fineness.kept, fineness.check,
                                              modest_rank);
   if (found->rank() == modest_rank) {
     const Index most = modest_rank + most_growth_of_rank * found.emplace(entries, fineness.rough).rank() + 1;
-    if (found.emplace(entries, fineness.found, fineness.check, most).rank() == most) return false;
+    if (found.emplace(entries, fineness.kept, fineness.check, most).rank() == most) return false;
   }
   const CrossApproximation<T>& cross = *found;
-  cross.add_product(y, x);
   const std::vector<double> tails = tails_of(cross);
   const auto rank_for = [&](double tolerance) {
     return std::ranges::count_if(tails.begin(), tails.end() - 1,

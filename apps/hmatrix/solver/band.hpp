@@ -7,8 +7,7 @@
 namespace hmatrix {
 
 struct Fineness {
-  double kept = 0;   // The tolerance of each block as it is stored,
-  double found = 0;  // and the smaller one to which it is first approximated.
+  double kept = 0;  // The tolerance of each block.
   Check check = Check::sample;
   double rough = 0;  // That of the factors.
 };
@@ -26,10 +25,9 @@ struct Band {
   std::vector<Term> terms{};
   std::vector<Matrix<T>> factors{};  // Those of each term in turn.
 
-  // Stores a block that starts at (row, column). It also adds the block as it was found, times its rows of
-  // `x`, to its rows of `y`. Returns false if the block does not compress that finely.
+  // Stores a block that starts at (row, column). Returns false if it does not compress that finely.
   [[nodiscard]] bool add(std::uint32_t row, std::uint32_t column, const Entries<T>& entries, bool far,
-                         Fineness fineness, View<const T> x, View<T> y);
+                         Fineness fineness);
 
   // The band or its transpose, times panels laid end to end.
   static Matrix<T> times(const Band& band, bool transposed, const std::vector<Matrix<T>>& panels);

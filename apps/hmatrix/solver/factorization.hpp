@@ -124,9 +124,16 @@ struct FinerFactors {
 
   static constexpr double finest = Settings::tolerances.least;
 
-  static bool exist(const Factorization<Op>& rough) { return rough.accuracy.tolerance >= 2 * finest; }
+  static bool exist(const Factorization<Op>& rough) {
+    return rough.accuracy.tolerance >= 2 * finest || may_have_missed_entries(rough.matrix);
+  }
 
-  static FinerFactors start(const Factorization<Op>& rough, Workload workload) {
+  static bool may_have_missed_entries(const Hierarchy<Op>& matrix) {
+    return matrix.smooth && !is_scale_free<Op>;
+  }
+
+  static FinerFactors start(Factorization<Op> rough, Workload workload) {
+    if (may_have_missed_entries(rough.matrix)) rough.matrix.smooth = false;
     const Accuracy finer{std::max(rough.accuracy.tolerance * 1e-3, finest), rough.accuracy.max_rank};
     const auto crew = Footprint<Op>::crew_for(rough.matrix, finer.tolerance, workload);
     return {team_of(crew), troth::spawn<enter_team>(crew, rough.matrix, finer)};

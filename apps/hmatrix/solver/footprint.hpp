@@ -29,7 +29,7 @@ class Footprint {
                                                matrix.op, matrix.boxes, tolerance, row));
     }
     return troth::spawn<choose>(unknowns, tolerance, workload, !matrix.smooth,
-                                matrix.needs_every_entry(tolerance / 100), rows);
+                                workload.keeps_operator || matrix.needs_every_entry(tolerance / 100), rows);
   }
 
   // Whether right-hand sides that the team was not chosen for would crowd one of its machines.

@@ -2,6 +2,7 @@
 // unknowns are the operator's times their weights.
 #pragma once
 
+#include "hmatrix/numerics/scaling.hpp"
 #include "hmatrix/solver/clustering.hpp"
 #include "hmatrix/solver/further_solve.hpp"
 
@@ -9,81 +10,100 @@ namespace hmatrix {
 
 enum class Verb : std::uint8_t { solve, solve_adjoint, multiply };
 
-inline constexpr const char* past_tolerance =
-    "the matrix is singular, not finite, or too ill-conditioned for the tolerance";
-inline constexpr const char* lost_to_underflow =
-    "a right-hand side is so small beside the matrix that a double cannot hold their ratio";
-
-// No bound counts what subnormal numbers lose. The margin above them is for the operator's weights.
 template <class T>
-bool has_faint_column(const Matrix<T>& matrix, double least = 1e-280) {
-  for (Index j = 0; j < matrix.columns; ++j) {
-    double largest = 0;
-    for (const T entry : std::span(matrix.view().column(j).data, matrix.rows))
-      largest = std::max({largest, std::abs(std::real(entry)), std::abs(std::imag(entry))});
-    if (largest > 0 && largest < least) return true;
-  }
-  return false;
-}
+struct Request {
+  Verb verb;
+  Matrix<T> columns;
+  bool in_parts = false;  // Each two real columns are the parts of one complex one, and are judged as one.
+};
 
-template <Operator Op>
+template <class T>
+struct Answer {
+  Solution<T> solution;
+  std::string refusal{};  // Why there is no result within the tolerance, or "".
+};
+
+// A program's own check of each solution, beside the library's. This one has none.
+struct NoObjection {
+  // Returns at once. It gives why `x`, which solves the system for `b`, must be refused, or "".
+  template <Operator Op, class T>
+  static troth::future<std::string> to(const Proved<Op>& /*proved*/, Sense /*sense*/, const Vectors<T>& /*x*/,
+                                       const Vectors<T>& /*b*/, bool /*in_parts*/) {
+    return troth::ready(std::string());
+  }
+};
+
+template <Operator Op, class Objection = NoObjection>
 class GivenOrder {
  public:
   using T = typename Op::Scalar;
 
-  // A task of the team that called prove(). The caller checks the result's quality.
-  static troth::future<Solution<T>> start(Proved<Op> proved, const troth::future<Clusters>& clusters,
-                                          Verb verb, const Matrix<T>& b) {
-    if (const std::string problem = misfit(proved, verb, b.rows, b.columns); !problem.empty())
-      throw troth::error(problem);
+  // A task of the team that called prove().
+  static troth::future<Answer<T>> start(Proved<Op> proved, const troth::future<Clusters>& clusters,
+                                        const Objection& objection, const Request<T>& request) {
     Hierarchy<Op>& matrix = proved.lu.matrix;
-    if (Footprint<Op>::crowd_a_machine(b.rows, b.columns)) {
+    if (std::string fault = fault_in(request, matrix.layout.tree.unknowns); !fault.empty())
+      return troth::ready(Answer<T>{{}, std::move(fault)});
+    if (Footprint<Op>::crowd_a_machine(request.columns.rows, request.columns.columns)) {
       proved.team = {};
       matrix.hints.fit_to_team();
     }
     return troth::spawn<apply>(
-        proved, clusters, verb,
-        troth::spawn<cut_into_panels>({.team = proved.team}, matrix, clusters, verb, troth::ready(b)));
-  }
-
-  // What is wrong with that shape, or "".
-  static std::string misfit(const Proved<Op>& proved, Verb verb, std::uint32_t rows, std::uint32_t columns) {
-    const std::uint32_t unknowns = proved.lu.matrix.layout.tree.unknowns;
-    if (rows == unknowns && columns != 0) return "";
-    return (verb == Verb::multiply ? "the operand is " : "the right-hand side is ") + std::to_string(rows) +
-           " by " + std::to_string(columns) + ", but there are " + std::to_string(unknowns) + " points";
-  }
-
-  static bool underflows(const Op& op, [[maybe_unused]] Verb verb, const Matrix<T>& b, const Range& rows) {
-    if constexpr (requires { op.scale; }) {
-      for (Index j = 0; verb != Verb::multiply && j < b.columns; ++j) {
-        if (op.underflows(rows, b.view().column(j))) return true;
-      }
-    }
-    return false;
+        Call{proved, clusters, objection, request.verb, request.in_parts},
+        troth::spawn<cut_into_panels>({.team = proved.team}, matrix, matrix.op, clusters, request));
   }
 
  private:
-  // What the operator has multiplied the caller's entries by.
-  static double scale_of(const Op& op) {
-    if constexpr (requires { op.scale; }) return op.scale;
-    return 1;
+  struct Call {
+    Proved<Op> proved;
+    troth::future<Clusters> clusters;
+    Objection objection;
+    Verb verb;
+    bool in_parts;
+
+    [[nodiscard]] Sense sense() const {
+      return verb == Verb::solve_adjoint ? Sense::transposed : Sense::plain;
+    }
+  };
+
+  struct Operand {
+    Vectors<T> panels;
+    Scaling scaling;
+  };
+
+  static std::string fault_in(const Request<T>& request, std::uint32_t unknowns) {
+    const Matrix<T>& b = request.columns;
+    const std::string name = request.verb == Verb::multiply ? "the operand" : "the right-hand side";
+    if (b.rows != unknowns || b.columns == 0) {
+      return name + " is " + std::to_string(b.rows) + " by " +
+             std::to_string(b.columns / (request.in_parts ? 2 : 1)) + ", but there are " +
+             std::to_string(unknowns) + " points";
+    }
+    const bool is_finite = std::ranges::all_of(
+        std::span(b.view().data, b.bytes.size() / sizeof(T)),
+        [](T entry) { return std::isfinite(std::real(entry)) && std::isfinite(std::imag(entry)); });
+    return is_finite ? "" : "an entry of " + name + " is not finite";
+  }
+
+  // The power of two that the operator has multiplied the caller's entries by.
+  static int exponent_of(const Op& op) {
+    if constexpr (requires { op.scale; }) return std::ilogb(op.scale);
+    return 0;
   }
 
   // The adjoint system is the transposed one for the conjugates.
   static T entering(const Op& op, Verb verb, std::uint32_t row, T entry) {
     if (verb == Verb::multiply) return entry / op.weight(row);
-    return scale_of(op) * (verb == Verb::solve ? entry : conjugate(entry) * op.weight(row));
+    return verb == Verb::solve ? entry : conjugate(entry) * op.weight(row);
   }
 
   static T leaving(const Op& op, Verb verb, std::uint32_t row, T entry) {
-    if (verb == Verb::multiply) return entry / scale_of(op);
+    if (verb == Verb::multiply) return entry;
     return verb == Verb::solve ? entry * op.weight(row) : conjugate(entry);
   }
 
   static Matrix<T> take_rows(const Op& op, const Clusters& clusters, Verb verb, const Matrix<T>& b,
                              Range rows) {
-    if (underflows(op, verb, b, rows)) throw troth::error(lost_to_underflow);
     return Matrix<T>::computed(Precision::full, rows.size(), b.columns, [&](View<T> out) {
       for (Index j = 0; j < out.columns; ++j) {
         for (std::uint32_t row = rows.begin; row < rows.end; ++row)
@@ -92,45 +112,62 @@ class GivenOrder {
     });
   }
 
-  static Vectors<T> cut_into_panels(const Hierarchy<Op>& matrix, const troth::future<Clusters>& clusters,
-                                    Verb verb, const troth::future<Matrix<T>>& b) {
-    return matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      return troth::spawn<take_rows>(hints, matrix.op_of(panel), clusters, verb, b, matrix.rows_of(panel));
-    });
+  static Operand cut_into_panels(const Hierarchy<Op>& matrix, const Op& op,
+                                 const troth::future<Clusters>& clusters, const Request<T>& request) {
+    auto columns = Matrix<T>::copy_of(request.columns.view());
+    const auto numbers = Doubles::of(columns.edit(), request.in_parts);
+    const Scaling scaling = request.verb == Verb::multiply ? Scaling::apply(numbers, 0, -exponent_of(op))
+                                                           : Scaling::apply(numbers, exponent_of(op));
+    const auto b = troth::ready(std::move(columns));
+    return {matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+              return troth::spawn<take_rows>(hints, matrix.op_of(panel), clusters, request.verb, b,
+                                             matrix.rows_of(panel));
+            }),
+            scaling};
   }
 
   static Refined<T> as_refined(const Vectors<T>& product, double tolerance) {
     return {product, {tolerance / 2, 0}};
   }
 
-  static troth::future<Solution<T>> apply(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
-                                          Verb verb, const Vectors<T>& b) {
-    const auto refined = verb == Verb::multiply
-                             ? troth::spawn<as_refined>(multiply(proved, b), proved.tolerance)
-                             : solve(proved, verb == Verb::solve ? Sense::plain : Sense::transposed, b);
-    return troth::spawn<await_panels>({.team = proved.team}, proved.lu.matrix.op, clusters, verb, refined);
+  static troth::future<Answer<T>> apply(const Call& call, const Operand& b) {
+    const Proved<Op>& proved = call.proved;
+    const auto refined = call.verb == Verb::multiply
+                             ? troth::spawn<as_refined>(multiply(proved, b.panels), proved.tolerance)
+                             : solve(proved, call.sense(), b.panels);
+    return troth::spawn<await_panels>({.team = proved.team}, call, b, refined);
   }
 
-  static troth::future<Solution<T>> await_panels(const troth::future<Op>& op,
-                                                 const troth::future<Clusters>& clusters, Verb verb,
-                                                 const Refined<T>& refined) {
-    if (refined.x.empty()) return troth::ready(Solution<T>{});
-    return troth::spawn<join_panels>(op, clusters, verb, refined.x, refined.quality);
+  static troth::future<Answer<T>> await_panels(const Call& call, const Operand& b,
+                                               const Refined<T>& refined) {
+    if (!refined.quality.meets(call.proved.tolerance)) {
+      return troth::ready(
+          Answer<T>{{}, "the matrix is singular, not finite, or too ill-conditioned for the tolerance"});
+    }
+    const auto objection =
+        call.verb == Verb::multiply
+            ? troth::ready(std::string())
+            : call.objection.to(call.proved, call.sense(), refined.x, b.panels, call.in_parts);
+    return troth::spawn<join_panels>(call.proved.lu.matrix.op, call.clusters, call.verb, call.in_parts,
+                                     b.scaling, refined.x, refined.quality, call.proved.tolerance, objection);
   }
 
-  static Solution<T> join_panels(const Op& op, const Clusters& clusters, Verb verb,
-                                 const std::vector<Matrix<T>>& panels, Quality quality) {
-    const auto write = [&](View<T> out) {
-      for (Index j = 0; j < out.columns; ++j) {
-        std::uint32_t row = 0;
-        for (const Matrix<T>& panel : panels) {
-          for (Index i = 0; i < panel.rows; ++i, ++row)
-            out(clusters.order[row], j) = leaving(op, verb, row, panel(i, j));
-        }
+  static Answer<T> join_panels(const Op& op, const Clusters& clusters, Verb verb, bool in_parts,
+                               const Scaling& scaling, const std::vector<Matrix<T>>& panels, Quality quality,
+                               double tolerance, const std::string& objection) {
+    if (!objection.empty()) return {{}, objection};
+    auto x = Matrix<T>::uninitialized(std::ssize(clusters.order), panels.front().columns);
+    const View<T> out = x.edit();
+    for (Index j = 0; j < out.columns; ++j) {
+      std::uint32_t row = 0;
+      for (const Matrix<T>& panel : panels) {
+        for (Index i = 0; i < panel.rows; ++i, ++row)
+          out(clusters.order[row], j) = leaving(op, verb, row, panel(i, j));
       }
-    };
-    return {Matrix<T>::computed(Precision::full, std::ssize(clusters.order), panels.front().columns, write),
-            quality};
+    }
+    std::string refusal = scaling.undo(Doubles::of(out, in_parts), tolerance, quality.error);
+    if (!refusal.empty()) return {{}, std::move(refusal)};
+    return {{std::move(x), quality}};
   }
 };
 

@@ -14,23 +14,20 @@ struct KeptOperator {
   std::vector<Batch> batches;
   std::vector<troth::future<Band<T>>> bands;  // One for each batch.
 
-  // Also gives the product of x with the blocks as they were found, before they were cut and rounded, and
-  // whether each band could be compressed. If one could not, all of this is useless.
-  static std::tuple<KeptOperator, Vectors<T>, std::vector<troth::future<bool>>> start(
-      const Hierarchy<Op>& matrix, const Boxes& boxes, Fineness fineness, const Vectors<T>& x) {
+  // Also gives whether each band could be compressed. If one could not, all of this is useless.
+  static std::pair<KeptOperator, std::vector<troth::future<bool>>> start(const Hierarchy<Op>& matrix,
+                                                                         const Boxes& boxes,
+                                                                         Fineness fineness) {
     const Tree& tree = matrix.layout.tree;
     KeptOperator kept{partition(tree, boxes), {}};
-    Vectors<T> parts;
     std::vector<troth::future<bool>> compressed;
     for (const Batch& batch : kept.batches) {
-      auto [band, part, fits] =
-          troth::spawn_split<compress>(matrix.at(batch), tree, matrix.op_at(batch.home), matrix.boxes,
-                                       fineness, batch, panels_in(tree, batch.columns, x));
+      auto [band, fits] = troth::spawn_split<compress>(matrix.at(batch), tree, matrix.op_at(batch.home),
+                                                       matrix.boxes, fineness, batch);
       kept.bands.push_back(std::move(band));
-      parts.push_back(std::move(part));
       compressed.push_back(std::move(fits));
     }
-    return {kept, kept.gather(matrix, Sense::plain, parts), compressed};
+    return {kept, compressed};
   }
 
   [[nodiscard]] Vectors<T> times(const Hierarchy<Op>& matrix, Sense sense, const Vectors<T>& x) const {
@@ -71,22 +68,19 @@ struct KeptOperator {
     });
   }
 
-  static std::tuple<Band<T>, Matrix<T>, bool> compress(const Tree& tree, const Op& op, const Boxes& boxes,
-                                                       Fineness fineness, const Batch& batch,
-                                                       const std::vector<Matrix<T>>& panels) {
-    const Matrix<T> x = Band<T>::stacked(panels);
-    Band<T> band{tree.range(batch.rows).size(), x.rows};
-    auto y = Matrix<T>::zeros(band.rows, x.columns);
+  static std::pair<Band<T>, bool> compress(const Tree& tree, const Op& op, const Boxes& boxes,
+                                           Fineness fineness, const Batch& batch) {
     std::vector<std::uint32_t> starts{0};
     for (const Cluster cluster : batch.columns) starts.push_back(starts.back() + tree.range(cluster).size());
+    Band<T> band{tree.range(batch.rows).size(), starts.back()};
     for (const Tile& tile : tiles_of(tree, boxes, batch)) {
       // The largest entries are on the diagonal, where floats would be most of the error.
       const bool diagonal = tile.block.rows.begin == tile.block.columns.begin;
       if (!band.add(tile.row, starts[tile.cluster] + tile.column, op.entries(tile.block), tile.far,
-                    diagonal ? Fineness{} : fineness, x.view(), y.edit()))
+                    diagonal ? Fineness{} : fineness))
         return {};
     }
-    return {std::move(band), std::move(y), true};
+    return {std::move(band), true};
   }
 };
 

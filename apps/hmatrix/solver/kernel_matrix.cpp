@@ -41,7 +41,8 @@ double usable_scale(const KernelMatrix<T>& matrix) {
       if (size > 1e-130 && size < 1e145) return 1;
       largest = std::max(largest, size);
     }
-    if (std::isnormal(largest)) return std::ldexp(1.0, -std::ilogb(largest));
+    if (largest > 0 && std::isfinite(largest))
+      return std::ldexp(1.0, -std::ilogb(std::max(largest, std::numeric_limits<double>::min())));
   }
   return 1;
 }
@@ -70,26 +71,6 @@ KernelMatrix<T> KernelMatrix<T>::ordered(const AnyKernel<T>& kernel, const Numbe
   KernelMatrix matrix{kernel, std::move(in_order), clusters.order};
   matrix.scale = usable_scale(matrix);
   return matrix;
-}
-
-template <class T>
-bool KernelMatrix<T>::underflows(Range rows, View<const T> loads) const {
-  if (scale >= 1) return false;
-  const auto load_of = [&](Index row) { return loads(indices[row], 0); };
-  const auto effect = [&](Index row, T load) {
-    const double size = size_of_row(*this, row).first;
-    return static_cast<long double>(std::abs(load)) / (size > 0 ? size : 1 / scale);
-  };
-  long double worst = 0;
-  for (Index row = rows.begin; row < rows.end; ++row) {
-    const T lost = load_of(row) - scale * load_of(row) / scale;
-    if (lost != T{}) worst = std::max(worst, effect(row, lost));
-  }
-  for (Index row = 0; row < loads.rows; ++row) {
-    if (worst == 0 || worst <= effect(row, load_of(row)) * std::numeric_limits<double>::epsilon())
-      return false;
-  }
-  return true;
 }
 
 template struct KernelMatrix<double>;

@@ -84,7 +84,7 @@ struct KernelMatrix {
   // The kernel's arguments in the tree's order. There are no points if it takes indices.
   troth::buffer<Point> points;
   troth::buffer<std::uint32_t> indices;
-  double scale = 1;  // Of the entries and the loads alike.
+  double scale = 1;  // A power of two that the entries are multiplied by.
 
   [[nodiscard]] BlockEntries entries(Block block) const { return {*this, block}; }
   [[nodiscard]] static double weight(std::uint32_t /*row*/) { return 1; }
@@ -92,9 +92,8 @@ struct KernelMatrix {
   static KernelMatrix ordered(const AnyKernel<T>& kernel, const NumberedPoints& points,
                               const Clusters& clusters);
 
-  // What scaling takes from `rows` of a right-hand side, which is in the points' order, must be as small as
-  // the rounding of the whole. Each load is measured against its own row.
-  [[nodiscard]] bool underflows(Range rows, View<const T> loads) const;
+  // The first release that saved factors scaled no matrix.
+  [[nodiscard]] KernelMatrix unscaled() const { return {kernel, points, indices}; }
 };
 
 }  // namespace hmatrix

@@ -55,7 +55,7 @@ struct Hierarchy {
   // Whether a product that checks a solution must read every entry, if its blocks would need this tolerance.
   // Up to 65,536 unknowns that costs no more than the factors did.
   [[nodiscard]] bool needs_every_entry(double block_tolerance) const {
-    return !smooth || layout.tree.unknowns <= 65536 || block_tolerance < least_block_tolerance;
+    return !is_scale_free<Op> || layout.tree.unknowns <= 65536 || block_tolerance < least_block_tolerance;
   }
 
   // The futures that make(panel, hints) returns.

@@ -18,10 +18,10 @@ double nearly_normal(std::uint64_t seed) {
 }  // namespace
 
 template <class T>
-Matrix<T> Probes<T>::draw(std::uint32_t first, std::uint32_t rows) {
-  return Matrix<T>::computed(Precision::full, rows, count, [&](View<T> out) {
-    for (Index j = 0; j < count; ++j) {
-      for (Index i = 0; i < out.rows; ++i) out(i, j) = nearly_normal((first + i) * count + j + 1);
+Matrix<T> Probes<T>::draw(std::uint32_t first, std::uint32_t rows, Index columns) {
+  return Matrix<T>::computed(Precision::full, rows, columns, [&](View<T> out) {
+    for (Index j = 0; j < columns; ++j) {
+      for (Index i = 0; i < out.rows; ++i) out(i, j) = nearly_normal((first + i) * columns + j + 1);
     }
   });
 }

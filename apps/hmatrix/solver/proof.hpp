@@ -4,7 +4,7 @@
 // error by G = 1 - F^-1 K, so after a correction d the error is (G + G^2 + ...) d. And the steps lead to K's
 // solution, which differs from A's solution x by (1 + G + G^2 + ...) F^-1 (A - K) x. Random probes bound the
 // norms of both matrices, and those with F^-1 on the right, which are the same for the transposed system.
-// Only A's product with the probes reads entries.
+// A's product with the probes reads every entry, whatever the operator declares.
 #pragma once
 
 #include "hmatrix/solver/kept_operator.hpp"
@@ -58,7 +58,6 @@ class Prover {
 
   static constexpr std::uint32_t most_rounds = 4;
   static constexpr double least_contraction = 0.25;
-  static constexpr double finer_reference = 30;
   // K is applied to this multiple of the probes, so that it rounds otherwise than A. The bias then shows the
   // rounding of a residual, and with the margin it allows eight standard deviations of that.
   static constexpr double stretch = 0.7;
@@ -68,15 +67,13 @@ class Prover {
     double tolerance;
     double fineness;  // Of K's blocks.
     Check check = Check::sample;
-    Vectors<T> exact{};  // A's product with the probes, if an earlier trial has read every entry for it.
+    Vectors<T> exact{};  // A's product with the probes, if an earlier trial has found it.
   };
 
   struct Findings {
     KeptOperator<Op> kept;  // It has no bands if the matrix did not compress.
     Vectors<T> exact{};
-    Norms leak{};  // Of F^-1 (A - K).
-    // Of some rows, where A's product does not come from every entry.
-    double sampled_residual = 0;
+    Norms leak{};                      // Of F^-1 (A - K).
     Norms first{}, last{}, sum{0, 0};  // Of the powers of G.
     std::uint32_t rounds = 0;
 
@@ -91,46 +88,34 @@ class Prover {
 
   static troth::future<Findings> examine(const Factorization<Op>& lu, const Boxes& boxes, Trial trial) {
     const Hierarchy<Op>& matrix = lu.matrix;
-    const Vectors<T> random = matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-      return troth::spawn<Probes<T>::draw>(hints, matrix.rows_of(k).begin, matrix.rows_of(k).size());
-    });
-    const Pair probes{weighed(matrix, random, true), random};
-    const Pair operands = operands_for(lu, probes);
-    const double found = trial.fineness / (reads_all(matrix, trial) ? 1 : finer_reference);
-    const auto [kept, product, compressed] =
-        KeptOperator<Op>::start(matrix, boxes, {trial.fineness, found, trial.check, lu.accuracy.tolerance},
-                                joined(matrix, operands, 1));
-    return troth::spawn<compare>(lu, trial, kept, compressed, probes, operands, product);
-  }
-
-  static bool reads_all(const Hierarchy<Op>& matrix, const Trial& trial) {
-    return trial.check == Check::every_entry || matrix.needs_every_entry(trial.fineness / finer_reference);
+    const auto [kept, compressed] =
+        KeptOperator<Op>::start(matrix, boxes, {trial.fineness, trial.check, lu.accuracy.tolerance});
+    return troth::spawn<compare>(lu, trial, kept, compressed);
   }
 
   static troth::future<Findings> compare(const Factorization<Op>& lu, Trial trial,
-                                         const KeptOperator<Op>& kept, const std::vector<bool>& compressed,
-                                         const Pair& probes, const Pair& operands,
-                                         const Vectors<T>& product) {
+                                         const KeptOperator<Op>& kept, const std::vector<bool>& compressed) {
     if (!std::ranges::all_of(compressed, std::identity())) return troth::ready(Findings{});
     const Hierarchy<Op>& matrix = lu.matrix;
-    const bool exact = reads_all(matrix, trial);
-    if (exact && trial.exact.empty())
-      trial.exact = ExactResidual<Op>::product(matrix, joined(matrix, operands, 1));
-    const Pair truth = parted(matrix, exact ? trial.exact : product, 1);
+    const Vectors<T> random = matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+      return troth::spawn<Probes<T>::draw>(hints, matrix.rows_of(k).begin, matrix.rows_of(k).size(),
+                                           Probes<T>::count);
+    });
+    const Pair probes{weighed(matrix, random, true), random};
+    const Pair operands = operands_for(lu, probes);
+    if (trial.exact.empty()) trial.exact = ExactResidual<Op>::product(matrix, joined(matrix, operands, 1));
+    const Pair truth = parted(matrix, trial.exact, 1);
     const Pair images = times(matrix, kept, operands);
     const Pair leaks{substitute(lu, Sense::plain, minus(matrix, truth[0], images[0])),
                      minus(matrix, truth[1], images[1])};
     const Pair next = stepped(lu, probes, images);
-    return troth::spawn<note_leak>(
-        lu, Findings{kept, trial.exact}, norms_of(matrix, leaks),
-        exact ? troth::ready(0.0) : ExactResidual<Op>::of_sample(matrix, operands[1], truth[1]), next,
-        norms_of(matrix, next));
+    return troth::spawn<note_leak>(lu, Findings{kept, trial.exact}, norms_of(matrix, leaks), next,
+                                   norms_of(matrix, next));
   }
 
   static troth::future<Findings> note_leak(const Factorization<Op>& lu, Findings found, const Norms& leak,
-                                           double sampled_residual, const Pair& probes, const Norms& norms) {
+                                           const Pair& probes, const Norms& norms) {
     found.leak = leak;
-    found.sampled_residual = sampled_residual;
     found.first = norms;
     return note_round(lu, std::move(found), probes, norms);
   }
@@ -157,13 +142,12 @@ class Prover {
       bias = worse(bias, proved.bounds[sense].bias);
     }
     const double allowed = trial.tolerance / 2;
-    const bool sample_agrees = found.sampled_residual <= allowed;
-    if (found.contracts() && bias <= allowed && sample_agrees) return troth::ready(std::move(proved));
+    if (found.contracts() && bias <= allowed) return troth::ready(std::move(proved));
 
     trial.exact = found.exact;
     // K should be as much better than F as its blocks are finer. If it is not, sampling has missed something.
     const double expected = std::ranges::max(found.first) * trial.fineness / lu.accuracy.tolerance;
-    if (trial.check == Check::sample && (!sample_agrees || std::ranges::max(found.leak) > 30 * expected)) {
+    if (trial.check == Check::sample && std::ranges::max(found.leak) > 30 * expected) {
       trial.check = Check::every_entry;
       return attempt(team, lu, trial);
     }

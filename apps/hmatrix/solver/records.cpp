@@ -49,25 +49,20 @@ Entry describe(BlockId id, const Bytes& record) {
           record.size(),    checksum(std::as_bytes(record.span()))};
 }
 
-Bytes pack_index(Fingerprints fingerprints, const std::vector<Entry>& index) {
+Bytes pack_index(std::uint64_t fingerprint, const std::vector<Entry>& index) {
   const auto entries = std::as_bytes(std::span(index));
   const Header header{
-      .fingerprint = fingerprints.whole, .records = index.size(), .index_checksum = checksum(entries)};
+      .fingerprint = fingerprint, .records = index.size(), .index_checksum = checksum(entries)};
   Bytes bytes(sizeof header + entries.size());
   append(append(bytes.mutable_data(), &header, sizeof header), entries.data(), entries.size());
   return bytes;
 }
 
-Header unpack_header(const std::string& name, const Bytes& bytes, Fingerprints fingerprints) {
+Header unpack_header(const std::string& name, const Bytes& bytes) {
   Header header{.magic = {}};
   if (bytes.size() == sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != Header{}.magic || header.version < '1' || header.version > Header{}.version)
     throw troth::user_error(name + ": this is not a file of factors");
-  const bool matches = header.version == '1' ? header.fingerprint == fingerprints.outline ||
-                                                   header.fingerprint == fingerprints.complex_outline
-                                             : header.fingerprint == fingerprints.whole;
-  if (!matches)
-    throw troth::user_error(name + ": these factors are of another matrix, or were made with other settings");
   return header;
 }
 

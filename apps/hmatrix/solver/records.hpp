@@ -13,18 +13,10 @@ namespace hmatrix::records {
 
 using Bytes = troth::buffer<char>;
 
-// Of the matrix and the settings.
-struct Fingerprints {
-  std::uint64_t outline;  // With only the diagonal and the first row. Files of version 1 have this one.
-  // Version 1 may also hold the factors of a real matrix as complex numbers, and then has this one.
-  std::uint64_t complex_outline;
-  std::uint64_t whole;
-};
-
 struct Header {
   std::array<char, 7> magic{'T', 'r', 'o', 't', 'h', 'L', 'U'};
   char version = '2';
-  std::uint64_t fingerprint = 0;
+  std::uint64_t fingerprint = 0;  // Of the matrix and the settings.
   std::uint64_t records = 0;
   std::uint64_t index_checksum = 0;
 };
@@ -56,10 +48,10 @@ std::uint64_t checksum(std::span<const std::byte> bytes, std::uint64_t seed = 0)
 template <class T>
 Bytes pack(const std::vector<Slot>& slots, const std::vector<Matrix<T>>& matrices);
 Entry describe(BlockId id, const Bytes& record);
-Bytes pack_index(Fingerprints fingerprints, const std::vector<Entry>& index);
+Bytes pack_index(std::uint64_t fingerprint, const std::vector<Entry>& index);
 
-// These throw a troth::user_error that names the file if it is damaged or of another matrix.
-Header unpack_header(const std::string& name, const Bytes& bytes, Fingerprints fingerprints);
+// These throw a troth::user_error that names the file if it is damaged.
+Header unpack_header(const std::string& name, const Bytes& bytes);
 std::vector<Entry> unpack_index(const std::string& name, const Header& header, const Bytes& bytes);
 // With `real_parts`, the record's numbers are complex and T is not.
 template <class T>

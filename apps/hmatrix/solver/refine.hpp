@@ -2,7 +2,7 @@
 //
 // Each step finds the residual and solves for a correction. A small residual proves little for an
 // ill-conditioned matrix, but the correction is the error that the solution had, provided that:
-// 1. The residual is right. So it is found from every entry. Only for a large matrix that is declared smooth
+// 1. The residual is right. So it is found from every entry. Only for a large operator that is scale-free
 //    does it come from blocks, for as long as they can be a hundred times more accurate than the last step's.
 // 2. The inverse is blind in no direction. So some probes go through the same steps: random guesses at the
 //    solution of A z = 0. Each has a part of about 1 along any direction, so what remains of them bounds what

@@ -11,13 +11,14 @@
 
 namespace hmatrix {
 
-template <Operator Op>
+template <Operator Op, class Objection = NoObjection>
 class Service {
  public:
   // A task of the team that called prove(). It gives the number of requests, once one is empty or too many.
-  static troth::future<std::uint32_t> start(const troth::future<Proved<Op>>& proved,
-                                            const troth::future<Clusters>& clusters) {
-    const Turn first{proved, clusters};
+  static troth::future<std::uint32_t> start(
+      const troth::future<Proved<Op>>& proved, const troth::future<Clusters>& clusters,
+      const troth::future<Objection>& objection = troth::ready(Objection{})) {
+    const Turn first{proved, clusters, objection};
     Ending ending;
     auto requests = ending.get_future();
     troth::spawn<reply>(first, std::move(ending), troth::spawn<greet>(proved));
@@ -46,6 +47,7 @@ class Service {
   struct Turn {
     troth::future<Proved<Op>> proved;
     troth::future<Clusters> clusters;
+    troth::future<Objection> objection;
     std::uint32_t number = 0;
   };
 
@@ -72,48 +74,44 @@ class Service {
   static void take_request(const Turn& turn, Ending ending, const Letter& request) {
     if (request.empty() || turn.number > max_calls) return ending.set_value(turn.number - 1);
     troth::spawn<reply>(turn, std::move(ending),
-                        troth::spawn<carry_out>(turn.proved, turn.clusters, request));
+                        troth::spawn<carry_out>(turn.proved, turn.clusters, turn.objection, request));
   }
 
-  static bool is_finite(const Matrix<T>& matrix) {
-    return std::ranges::all_of(std::span(matrix.view().data, matrix.bytes.size() / sizeof(T)), [](T entry) {
-      return std::isfinite(std::real(entry)) && std::isfinite(std::imag(entry));
+  // A letter has the two parts of each complex number side by side.
+  static Matrix<T> rearranged(const Matrix<T>& from, bool to_parts) {
+    return Matrix<T>::computed(Precision::full, from.rows, from.columns, [&](View<T> out) {
+      const Index rows = to_parts ? out.rows : 2;
+      const Index columns = to_parts ? 2 : out.rows;
+      for (Index j = 0; j < out.columns; j += 2)
+        transpose(View<T>{out.column(j).data, rows, columns}, {from.view().column(j).data, columns, rows});
     });
   }
 
   static troth::future<Letter> carry_out(const Proved<Op>& proved, const troth::future<Clusters>& clusters,
-                                         const Letter& request) {
-    const auto refuse = [](std::string_view why) { return troth::ready(refusal(why)); };
+                                         const Objection& objection, const Letter& request) {
     Head head;
-    if (request.size() < sizeof head) return refuse("the request is cut short");
+    if (request.size() < sizeof head) return troth::ready(refusal("the request is cut short"));
     std::memcpy(&head, request.data(), sizeof head);
     const std::span body = std::as_bytes(request.span().subspan(sizeof head));
-    if (head.kind > static_cast<std::uint32_t>(Verb::multiply) || head.entry_bytes != sizeof(T) ||
-        body.size() % sizeof(T) != 0 || body.size() / sizeof(T) != std::uint64_t{head.rows} * head.columns)
-      return refuse("the request's head does not fit this solver, or its own length");
-    const auto verb = static_cast<Verb>(head.kind);
-    if (const std::string problem = GivenOrder<Op>::misfit(proved, verb, head.rows, head.columns);
-        !problem.empty())
-      return refuse(problem);
-    auto b = Matrix<T>::uninitialized(head.rows, head.columns);
+    const bool in_parts = !is_complex<T> && head.entry_bytes == sizeof(Complex);
+    if (head.kind > static_cast<std::uint32_t>(Verb::multiply) ||
+        (head.entry_bytes != sizeof(T) && !in_parts) || body.empty() || body.size() % head.entry_bytes != 0 ||
+        body.size() / head.entry_bytes != std::uint64_t{head.rows} * head.columns)
+      return troth::ready(refusal("the request's head does not fit this solver, or its own length"));
+    auto b = Matrix<T>::uninitialized(head.rows, Index{head.columns} * (in_parts ? 2 : 1));
     std::ranges::copy(body, b.bytes.mutable_data());
-    if (!is_finite(b)) return refuse("an entry of the array is not finite");
-    if (has_faint_column(b)) return refuse("a column of the array is so near zero that it may lose digits");
-    return troth::spawn<apply>(proved, proved.lu.matrix.op, clusters, verb, std::move(b));
+    if (in_parts) b = rearranged(b, true);
+    return troth::spawn<write_answer>(
+        in_parts, GivenOrder<Op, Objection>::start(proved, clusters, objection,
+                                                   {static_cast<Verb>(head.kind), std::move(b), in_parts}));
   }
 
-  static troth::future<Letter> apply(const Proved<Op>& proved, const Op& op,
-                                     const troth::future<Clusters>& clusters, Verb verb, const Matrix<T>& b) {
-    if (GivenOrder<Op>::underflows(op, verb, b, {0, b.rows})) return troth::ready(refusal(lost_to_underflow));
-    return troth::spawn<judge>(proved.tolerance, GivenOrder<Op>::start(proved, clusters, verb, b));
-  }
-
-  static Letter judge(double tolerance, const Solution<T>& solution) {
-    const auto& [x, quality] = solution;
-    if (!quality.meets(tolerance)) return refusal(past_tolerance);
-    if (!is_finite(x)) return refusal("an entry of the result is not finite");
-    if (has_faint_column(x)) return refusal("a column of the result is so near zero that it may lack digits");
-    return letter_of({.rows = x.rows, .columns = x.columns, .error = quality.error}, x.bytes.span());
+  static Letter write_answer(bool in_parts, const Answer<T>& answer) {
+    if (!answer.refusal.empty()) return refusal(answer.refusal);
+    const auto& [x, quality] = answer.solution;
+    if (!in_parts) return letter_of({answered, sizeof(T), x.rows, x.columns, quality.error}, x.bytes.span());
+    return letter_of({answered, sizeof(Complex), x.rows, x.columns / 2, quality.error},
+                     rearranged(x, false).bytes.span());
   }
 };
 

@@ -240,7 +240,7 @@ TEST(SingleLayer, TheTriangleIntegralMatchesQuadrature) {
         sum += 2 * (1 - u) / std::hypot(2 * u - point[0], v - point[1], point[2]);
       }
     }
-    EXPECT_NEAR(triangle_potential(triangle, point), sum / (steps * steps) / (4 * std::numbers::pi), 1e-7);
+    EXPECT_NEAR(triangle_potential(triangle, {point}), sum / (steps * steps) / (4 * std::numbers::pi), 1e-7);
   }
   // At the centre of an equilateral triangle of side 1 the integral of 1 / r is sqrt(3) ln(2 + sqrt(3)).
   const double root = std::numbers::sqrt3;

@@ -72,7 +72,7 @@ class Accuracy(SolverCase):
         np.save(self.folder / "loads.npy", loads)
         settings = ((1e-4, ""), (1e-5, "--leaf-size 16 --terms 3"), (1e-9, "--leaf-size 32"))
         for wavenumber in (0, 0.4):
-            matrix = dense_matrix(corners, wavenumber)
+            matrix = dense_matrix(corners - [5000, 5000, -30], wavenumber)  # where its centres keep their digits
             exact = np.linalg.solve(matrix, loads)
             wave = f"{AS_WAVENUMBERS} {wavenumber}" if wavenumber else ""
             for tolerance, tuning in settings:

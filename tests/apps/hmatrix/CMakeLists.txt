@@ -8,18 +8,21 @@ add_executable(hmatrix_smooth_program smooth_program.cpp)
 target_link_libraries(hmatrix_smooth_program PRIVATE troth::hmatrix)
 add_test(NAME hmatrix_smooth COMMAND hmatrix_smooth_program)
 set_tests_properties(hmatrix_smooth PROPERTIES ENVIRONMENT TROTH_WORKERS=4 PROCESSORS 4)
-set_target_properties(hmatrix_program hmatrix_table_program hmatrix_smooth_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_executable(hmatrix_short_range short_range_program.cpp)
+target_link_libraries(hmatrix_short_range PRIVATE troth::hmatrix)
+set_target_properties(hmatrix_program hmatrix_short_range hmatrix_table_program hmatrix_smooth_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 # Debian's interpreter has Debian's numpy, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
-set(files library kernels kernels kernels)
-set(groups Library Kernels Once Further)
+set(files library kernels kernels kernels declared declared)
+set(groups Library Kernels Once Further Small Large)
 foreach(file group IN ZIP_LISTS files groups)
   string(TOLOWER ${group} name)
   add_test(NAME hmatrix_${name} COMMAND ${with_own_tmpdir}
            ${BEM_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${file}_test.py ${PROJECT_BINARY_DIR} ${group})
   set_tests_properties(hmatrix_${name} PROPERTIES ENVIRONMENT OPENBLAS_NUM_THREADS=1)
 endforeach()
+set_tests_properties(hmatrix_large PROPERTIES PROCESSORS 4)
 
 add_test(NAME hmatrix_fast_math COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -ffast-math -fsyntax-only
   "-I$<JOIN:$<TARGET_PROPERTY:hmatrix_table_program,INCLUDE_DIRECTORIES>,;-I>" ${CMAKE_CURRENT_SOURCE_DIR}/table_program.cpp COMMAND_EXPAND_LISTS)

@@ -200,7 +200,7 @@ class Kernels(TableCase):
         done = self.run_program(points, 1e150 * radial("exponential", points, 0.2, 1e-2), np.full(600, 1e-200),
                                 1e-4, 16, 256)
         self.assertEqual(done.returncode, 1)
-        self.assertIn("cannot hold their ratio", done.stderr)
+        self.assertIn("a double cannot hold it", done.stderr)
 
     def test_identity_rows_do_not_keep_the_rest_from_being_scaled(self) -> None:
         points = square(np.random.default_rng(7), 600)
@@ -212,9 +212,9 @@ class Kernels(TableCase):
                 weights = np.where(fixed, 1, size)
                 done = self.run_program(points, weights[:, None] * matrix, weights * loads, 1e-6, 16, 256)
                 self.assert_solved(done, np.linalg.solve(matrix, loads), 1e-6)
-        # Scaled, these rows' loads would vanish, though they matter as much as the others.
+        # Scaled as the matrix is, these rows' loads would vanish, though they matter as much as the others.
         done = self.run_program(points, weights[:, None] * matrix, weights * loads * 1e-170, 1e-6, 16, 256)
-        self.assertIn("cannot hold their ratio", done.stderr)
+        self.assert_solved(done, np.linalg.solve(matrix, loads), 1e-6, scale=1e-170)
 
     def test_the_tail_of_a_pulse_may_vanish_beside_a_huge_matrix(self) -> None:
         points = square(np.random.default_rng(7), 600)
@@ -223,7 +223,7 @@ class Kernels(TableCase):
         done = self.run_program(points, 1e150 * matrix, pulse, 1e-6, 16, 256)
         self.assert_solved(done, np.linalg.solve(matrix, pulse), 1e-6, 1e150)
         done = self.run_program(points, 1e150 * matrix, np.r_[pulse, 1e-200 * pulse], 1e-6, 16, 256)
-        self.assertIn("cannot hold their ratio", done.stderr)
+        self.assertIn("a double cannot hold it", done.stderr)
 
     def test_factors_are_refused_if_any_one_entry_differs(self) -> None:
         points = square(np.random.default_rng(8), 600)
@@ -292,7 +292,7 @@ class Further(TableCase):
         points = square(np.random.default_rng(3), 100)
         matrix = radial("exponential", points, 0.1, 1)
         for scale, *words in ((1e-100, "multiply"), (1e100, "adjoint"), (1e100,)):
-            for size, entry in ((1, 1e-319), (scale, 1e-221)):
+            for size, entry in ((1, 1e-322), (scale, 1e-222)):
                 run = self.run_program(points, size * matrix, np.full((100, 1), entry), 1e-4, 16, 256, *words)
                 self.assertNotEqual(run.returncode, 0)
                 self.assertIn("so near zero", run.stderr)

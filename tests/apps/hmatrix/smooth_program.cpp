@@ -1,4 +1,4 @@
-// Solves an ill-conditioned smooth system that is too large to be checked on every entry as a rule, and fails
+// Solves a large, ill-conditioned smooth system, and fails
 // if the solution is further from the known one than its tolerance.
 #include <cmath>
 #include <hmatrix/solver.hpp>

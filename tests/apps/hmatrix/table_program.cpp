@@ -1,18 +1,13 @@
 // Solves a real system that is given entry by entry: table_program TOLERANCE LEAF PANEL [WORD...] [FILE].
 // The inputs are doubles: `points` has three a point, `matrix` its rows, and `loads` its columns. The words
-// are save, once, adjoint and multiply. The file `reads` says whether an entry was read after the proof.
+// are save, once, smooth, adjoint and multiply. The file `reads` says whether an entry was read after the
+// proof.
 #include <atomic>
-#include <cstring>
 #include <hmatrix/solver.hpp>
 
+#include "arrays.hpp"
+
 namespace {
-
-using Bytes = troth::buffer<char>;
-
-template <class T>
-std::span<const T> as(const Bytes& bytes) {
-  return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
-}
 
 std::atomic<bool> proof_has_ended = false;
 std::atomic<bool> has_read_since = false;
@@ -27,17 +22,15 @@ struct Table {
   }
 };
 
-struct SmoothTable : Table {
+struct SmoothTable {
   static constexpr bool smooth = true;
+
+  Table table;
+
+  double operator()(std::uint32_t row, std::uint32_t column) const { return table(row, column); }
 };
 static_assert(hmatrix::KernelCalls<double>::of<SmoothTable>().smooth &&
               !hmatrix::KernelCalls<double>::of<Table>().smooth);
-
-troth::file file_of(const std::string& name, std::span<const std::byte> contents) {
-  Bytes bytes(contents.size());
-  std::memcpy(bytes.mutable_data(), contents.data(), bytes.size());
-  return {name, std::move(bytes)};
-}
 
 troth::report finish(const hmatrix::Solution<double>& solution, std::vector<troth::file> files) {
   const std::array<bool, 1> reads{has_read_since};
@@ -61,14 +54,18 @@ troth::future<troth::report> start(std::vector<std::string> arguments, const Byt
   const Table kernel{entries, points.size()};
   const auto has = [&](const char* word) { return std::erase(arguments, word) != 0; };
   const bool saves = has("save");
+  const bool smooth = has("smooth");
   const bool adjoint = has("adjoint");
   const bool multiplies = has("multiply");
   const hmatrix::Settings settings{.tolerance = std::stod(arguments.at(0)),
                                    .leaf_size = static_cast<std::uint32_t>(std::stoul(arguments.at(1))),
                                    .panel_size = static_cast<std::uint32_t>(std::stoul(arguments.at(2))),
                                    .many_solves = !has("once")};
-  const auto lu = arguments.size() == 3 ? hmatrix::factor(points, kernel, settings)
-                                        : hmatrix::load(arguments[3], points, kernel, settings);
+  const auto factors_of = [&](const auto& table) {
+    return arguments.size() == 3 ? hmatrix::factor(points, table, settings)
+                                 : hmatrix::load(arguments[3], points, table, settings);
+  };
+  const auto lu = smooth ? factors_of(SmoothTable{kernel}) : factors_of(kernel);
   const auto numbers = as<double>(loads);
   const auto b = hmatrix::Matrix<double>::copy_of(
       {numbers.data(), std::ssize(points), std::ssize(numbers) / std::ssize(points)});

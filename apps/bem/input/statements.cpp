@@ -1,0 +1,321 @@
+#include "bem/input/statements.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <regex>
+
+#include "bem/input/names.hpp"
+#include "bem/input/remarks.hpp"
+
+namespace bem {
+namespace {
+
+// Beside the names that a header may have. Each is the start of a word.
+constexpr std::string_view foreign_quantities =
+    "höhe hoehe høyde höjd højde hoogte altura altezza hauteur quota cota korkeus wysoko высот Высот tiefe "
+    "wassertiefe "
+    "profond profundid diepte dybde dyp djup syvy głęboko Głęboko глубин Глубин koordinat coördinat coordonn "
+    "coordenad "
+    "координат Координат élévation Élévation elevaci 水深 深度 標高 高程";
+constexpr std::string_view foreign_units =
+    "einheit maßeinheit masseinheit enhet enhed eenhe unité unità unidad yksik jednost единиц Единиц 単位 "
+    "单位";
+constexpr std::string_view scales =
+    "scal skal schaal escala échelle Échelle echelle maßstab massstab faktor "
+    "facteur fattore multipli divisor gain";
+constexpr std::string_view other_quantities = " vertical values lengths xy xyz ";
+// What a survey is called, so that a place's name may follow.
+constexpr std::string_view survey_words = " soundings bathymetry bathy topography seafloor seabed grid ";
+// Words and endings that no unit has.
+constexpr std::string_view plain_words =
+    " a all and are as ascii cartesian copy csv demo dense dgps draft east example field file first float "
+    "fixed full gnss "
+    "gps here is laser last lat lidar list map max metric min mixed new no none north old only part radar "
+    "rtk sample "
+    "second si sonar south sparse subset tab table test text tide total true txt unknown usbl west yes ";
+constexpr std::string_view plain_endings =
+    "ed ing al ary ate ute ic ive ion ble beam shore ward wards ly oid";
+
+struct Token {
+  std::string word;
+  std::string_view written;
+  std::string_view gap;  // Before it.
+
+  [[nodiscard]] bool follows(std::string_view marks) const {
+    return gap.find_first_of(marks) != std::string_view::npos;
+  }
+  [[nodiscard]] bool is_number() const { return word[0] >= '0' && word[0] <= '9'; }
+  [[nodiscard]] bool has_capital() const { return written != word; }
+};
+
+std::vector<Token> tokens_of(std::string_view text) {
+  text = text.substr(0, longest_remark);
+  const std::string lower = lower_case(text);
+  std::vector<Token> tokens;
+  std::size_t end = 0;
+  for (const std::string& word : words_of(text)) {
+    const std::size_t start = lower.find(word, end);
+    tokens.push_back({word, text.substr(start, word.size()), text.substr(end, start - end)});
+    end = start + word.size();
+  }
+  return tokens;
+}
+
+template <class Test>
+bool any_word_of(std::string_view list, const Test& test) {
+  std::vector<std::string_view> words;
+  split(list, ' ', words);
+  return std::ranges::any_of(words, test);
+}
+
+bool starts_as(std::string_view stems, const std::string& word) {
+  return any_word_of(stems, [&](std::string_view stem) { return word.starts_with(stem); });
+}
+
+bool is_quantity(const std::string& word) {
+  return (kind_of(word) == Word::quantity && !is_among(" all east north long band ", word)) ||
+         is_among(other_quantities, word) || starts_as(foreign_quantities, word);
+}
+
+bool is_unknown(const Token& token) {
+  const std::string& word = token.word;
+  return kind_of(word) == Word::unknown && !is_quantity(word) && !is_among(plain_words, word) &&
+         !any_word_of(plain_endings, [&](std::string_view ending) {
+           return word.size() > ending.size() + 2 && word.ends_with(ending);
+         });
+}
+
+// With an axis joined to it, as in "ZUNITS", too.
+bool says_unit(const std::string& word) {
+  static const std::regex pattern(
+      "(?:[xyzvh]{1,3}|vert|horiz|depth|elev|height|map|linear|length)?(?:units?|uom)");
+  return std::regex_match(word, pattern) || starts_as(foreign_units, word);
+}
+
+// Whether the tokens after a quantity, up to the next mark, are a unit that is not known.
+bool holds_unknown_unit(const Token& quantity, std::span<const Token> rest) {
+  const bool is_foreign = starts_as(foreign_quantities, quantity.word);
+  const bool after_in = rest.size() > 1 && is_among(" in en em i w в ", rest[0].word);
+  const bool in_brackets = rest[0].follows("([{<");
+  const bool is_suffix = rest.size() == 1 && rest[0].follows(",_/-");
+  if (!(after_in && is_foreign) && !in_brackets && !rest[0].follows(":=") && !is_suffix) return false;
+  if (after_in) rest = rest.subspan(1);
+  const std::span slot(rest.begin(), std::find_if(rest.begin() + 1, rest.end(), [](const Token& token) {
+                         return token.follows("()[]}>,;:=");
+                       }));
+  const auto settles = [](const Token& token) {
+    return token.is_number() || kind_of(token.word) == Word::unit;
+  };
+  if (std::ranges::count_if(slot, is_unknown) != 1 || std::ranges::any_of(slot, settles)) return false;
+  // A unit comes first, as in "fms below datum".
+  const Token& first = slot[0];
+  if (!is_unknown(first) || first.word == "s") return false;
+  if (!first.has_capital()) return true;
+  // Names and initials.
+  if (is_among(survey_words, quantity.word)) return false;
+  const bool in_capitals = first.written.back() != first.word.back();
+  return first.word.size() <= 3 || (!in_capitals && (in_brackets || is_foreign));
+}
+
+bool is_near(double number, double other) { return std::abs(number / other - 1) < 1e-4; }
+
+bool is_power_of_ten(double number) { return is_near(number, std::pow(10, std::round(std::log10(number)))); }
+
+// 0, 1 or 2 for a word that may name a column of x, y or z, or else -1.
+int axis_of(const std::string& word) {
+  if (is_among(" e est este leste ost oost øst Øst öst Öst rechts ", word)) return 0;
+  if (is_among(" n nord norte noord norr hoch ", word)) return 1;
+  if (is_among(" h d u prof ", word)) return 2;
+  if (kind_of(word) != Word::quantity) return -1;
+  const std::vector<int> axes = meaning_of(word).axes;
+  return axes.empty() ? -1 : axes[0];
+}
+
+// As "N E Z", "Nord Est Prof", "PNEZD" and "Columns: a b c" do.
+bool lists_another_order(const std::vector<Token>& tokens) {
+  static const std::regex initials("p?(?:ne[zhu]d?|yx[zhd]|z(?:xy|yx|en|ne)|xzy|yzx)");
+  const auto is_short = tokens.size() <= 4;
+  for (std::size_t at = 0; at < tokens.size(); ++at) {
+    const Token& token = tokens[at];
+    const bool is_name = token.has_capital() && token.written.back() == token.word.back();
+    if (!is_name && (std::regex_match(token.word, initials) || (token.word == "ned" && is_short)))
+      return true;
+    if (at + 3 > tokens.size()) continue;
+    const std::array axes{axis_of(token.word), axis_of(tokens[at + 1].word), axis_of(tokens[at + 2].word)};
+    constexpr std::array usual{0, 1, 2};
+    if (axes[0] == 0 && axes[1] == 1) continue;
+    const bool is_list = at > 0 && at + 3 == tokens.size() && token.follows(":=") && !token.is_number() &&
+                         is_among(" columns cols fields order ", tokens[at - 1].word);
+    if (is_list || std::ranges::is_permutation(axes, usual)) return true;
+  }
+  return false;
+}
+
+// As "x is northing" and "Y = east" do.
+bool swaps_x_and_y(const std::vector<Token>& tokens) {
+  for (std::size_t at = 0; at + 1 < tokens.size(); ++at) {
+    const bool in_list = at > 0 && is_among(" x y and ", tokens[at - 1].word);
+    if (!is_among(" x y ", tokens[at].word) || in_list) continue;
+    std::size_t next = at + 1;
+    while (next + 1 < tokens.size() && is_among(" is the axis points positive to ", tokens[next].word))
+      ++next;
+    const Token& name = tokens[next];
+    if ((next > at + 1 || name.follows(":=(")) && !is_among(" x y ", name.word) &&
+        axis_of(name.word) == 1 - axis_of(tokens[at].word))
+      return true;
+  }
+  return false;
+}
+
+// A line that tells of one column, as "2: easting (m)", "northing" and "Column 1 is Pohjoinen" do.
+struct Entry {
+  int place = -1;  // As it numbers the column, if it does.
+  int axis = -1;
+  bool says_column = false;
+};
+
+std::optional<Entry> entry_in(const std::vector<Token>& tokens) {
+  constexpr std::array places{" 0 ", " 1 first ", " 2 second ", " 3 third "};
+  Entry entry;
+  std::size_t others = 0;
+  for (const Token& token : tokens) {
+    const auto* const place =
+        std::ranges::find_if(places, [&](auto list) { return is_among(list, token.word); });
+    const int axis = axis_of(token.word);
+    if (place != places.end() && entry.place < 0) {
+      entry.place = static_cast<int>(place - places.begin());
+    } else if (axis >= 0 && (entry.axis < 0 || entry.axis == axis)) {
+      entry.axis = axis;
+    } else if (is_among(" column col ", token.word)) {
+      entry.says_column = true;
+    } else if (axis >= 0 || (token.is_number() && entry.place < 0)) {
+      return std::nullopt;
+    } else {
+      others += is_unknown(token) && !is_among(" st nd rd comes ", token.word) ? 1 : 0;
+    }
+  }
+  if (entry.place < 0) return entry.axis >= 0 && others == 0 ? std::optional(entry) : std::nullopt;
+  const bool is_numbered = tokens.size() > 1 && tokens[0].is_number() && !tokens[1].is_number();
+  const bool starts_with_column = entry.says_column && (tokens[1].is_number() || entry.axis >= 0);
+  entry.says_column = starts_with_column || (entry.axis >= 0 && others == 0 && tokens.back().word == "first");
+  const bool counts =
+      entry.says_column || (entry.axis >= 0 ? is_numbered || others == 0 : is_numbered && others == 1);
+  return counts ? std::optional(entry) : std::nullopt;
+}
+
+}  // namespace
+
+bool qualifies_an_axis(std::string_view text) {
+  const std::vector<Token> tokens = tokens_of(text);
+  for (std::size_t at = 0; at + 1 < tokens.size(); ++at) {
+    if (is_quantity(tokens[at].word) && holds_unknown_unit(tokens[at], std::span(tokens).subspan(at + 1)))
+      return true;
+  }
+  // A row of units.
+  const auto is_unit = [](const Token& token) { return kind_of(token.word) == Word::unit; };
+  return tokens.size() == 3 && tokens[0].word == tokens[1].word && std::ranges::any_of(tokens, is_unknown) &&
+         (std::ranges::any_of(tokens, is_unit) ||
+          (tokens[1].word == tokens[2].word && tokens[1].follows(",;([")));
+}
+
+bool speaks_of_unknown_units(std::string_view text) {
+  const std::vector<Token> tokens = tokens_of(text);
+  if (std::ranges::any_of(tokens, [](const Token& token) {
+        return kind_of(token.word) == Word::unit || is_among(" metric si ", token.word);
+      }))
+    return false;
+  for (std::size_t at = 0; at < tokens.size(); ++at) {
+    if (!says_unit(tokens[at].word)) continue;
+    if ((at > 0 && is_quantity(tokens[at - 1].word) && !is_among(survey_words, tokens[at - 1].word)) ||
+        (at > 1 && tokens[at - 2].word == "in" && tokens[at].word == "units"))
+      return true;
+    // A "unit" may be a team, and "units" in a sentence may be rocks.
+    if (tokens[at].word == "unit"
+            ? at == 0 && tokens.size() == 2 && tokens[1].word.size() > 1 && !tokens[1].is_number()
+            : tokens[at].word != "units" || (tokens.size() > 1 && tokens.size() <= 4))
+      return true;
+  }
+  return false;
+}
+
+bool has_a_factor(std::string_view text) {
+  static const std::regex pattern(
+      R"((^|[^0-9.:/])([0-9]*[.,]?[0-9]+(?:e[-+]?[0-9]+)?)(?![0-9]| ?[:/] ?[0-9]|[.,][0-9]))",
+      std::regex::icase);
+  const std::string line(text.substr(0, longest_remark));
+  for (std::sregex_iterator match(line.begin(), line.end(), pattern), end; match != end; ++match) {
+    const std::string digits = match->str(2);
+    const double number = parse_with_comma(digits.substr(digits[0] == ',' ? 1 : 0)).value_or(1);
+    if (number == 0 || number == 1) continue;
+    std::vector<std::string> before = words_of(line.substr(0, match->position(2)));
+    const std::vector<std::string> after = words_of(match->suffix().str());
+    if (before.empty() || (!after.empty() && (kind_of(after[0]) == Word::unit || after[0] == "x"))) continue;
+    // The metres in a foot, a yard and a fathom, and the feet in a metre.
+    if (before.size() <= 4 && after.empty() &&
+        std::ranges::any_of(std::array{0.3048, 0.9144, 1.8288, 3.28084},
+                            [&](double each) { return is_near(number, each); }))
+      return true;
+    const bool times = is_among(" x × times ", before.back());
+    if (times && before.size() > 1) before.pop_back();
+    const std::string& key = before.back();
+    const bool names_quantity =
+        std::any_of(before.begin(), before.end(), is_quantity) && key != "x" && !parse_number(key);
+    if (times && names_quantity && is_power_of_ten(number) && after.empty() && match->str(1) != "=" &&
+        !match->prefix().str().ends_with(':') && !match->prefix().str().ends_with('='))
+      return true;
+    // A map's scale is far larger, or is a ratio.
+    const bool says_scale = starts_as(scales, key) ||
+                            (is_among(" x y z v h ", key.substr(0, 1)) && starts_as(scales, key.substr(1)));
+    if (says_scale && (number < 1 || (number <= 1000 && is_power_of_ten(number) && key != "gain")))
+      return true;
+  }
+  return false;
+}
+
+bool speaks_of_a_sign(std::string_view text) {
+  const std::vector<std::string> words = words_of(text.substr(0, longest_remark));
+  const auto has = [&](std::string_view list) {
+    return std::ranges::any_of(words, [&](const std::string& word) { return is_among(list, word); });
+  };
+  if (has(" east north eastward northward ") && !has(" z vertical ")) return false;
+  return std::ranges::any_of(words,
+                             [](const std::string& word) {
+                               return starts_as("positiv positif positief negativ négatif negatief", word);
+                             }) ||
+         (has(" sign polarity ") && (words.size() <= 4 || has(" z vertical "))) ||
+         (has(" z vertical ") && has(" points pointing increases increasing direction sense towards nadir "));
+}
+
+bool names_a_setting(std::string_view name) {
+  return std::ranges::any_of(words_of(name.substr(0, longest_remark)), [](const std::string& word) {
+    return says_unit(word) ||
+           is_among(" positive zpositive direction scale zscale multiplier crs srs srid epsg ", word);
+  });
+}
+
+Line find_other_order(std::span<const Line> titles, bool has_header) {
+  std::vector<std::pair<Entry, Line>> entries;
+  for (const Line& title : titles) {
+    const std::vector<Token> tokens = tokens_of(title.text);
+    if (swaps_x_and_y(tokens) || (!has_header && lists_another_order(tokens))) return title;
+    if (const auto entry = entry_in(tokens); entry && !has_header) entries.emplace_back(*entry, title);
+  }
+  const auto count = [&](const auto& test) {
+    return std::ranges::count_if(entries, test, &std::pair<Entry, Line>::first);
+  };
+  const int first = count([](const Entry& entry) { return entry.place == 0; }) != 0 ? 0 : 1;
+  const auto numbered = count([](const Entry& entry) { return entry.place >= 0; });
+  const bool names_both = count([](const Entry& entry) { return entry.axis == 0; }) != 0 &&
+                          count([](const Entry& entry) { return entry.axis == 1; }) != 0;
+  bool has_named_x = false;
+  for (const auto& [entry, title] : entries) {
+    const bool is_of_a_column = entry.says_column || (entry.axis >= 0 && names_both) || numbered == 3;
+    if (entry.place >= 0 ? is_of_a_column && entry.axis != entry.place - first
+                         : names_both && entry.axis == 1 && !has_named_x && numbered == 0)
+      return title;
+    has_named_x = has_named_x || entry.axis == 0;
+  }
+  return {};
+}
+
+}  // namespace bem

@@ -1,0 +1,93 @@
+// A triangle's integrals against another formula in 50 digits.
+#include <gtest/gtest.h>
+
+#include <boost/multiprecision/cpp_bin_float.hpp>
+#include <random>
+
+#include "bem/numerics/single_layer.hpp"
+
+namespace bem {
+namespace {
+
+using Wide = boost::multiprecision::cpp_bin_float_50;
+using Triple = std::array<Wide, 3>;
+
+Triple widened(const Point& point) { return {point[0], point[1], point[2]}; }
+Triple less(const Triple& a, const Triple& b, const Wide& times = 1) {
+  return {a[0] - times * b[0], a[1] - times * b[1], a[2] - times * b[2]};
+}
+Wide dot(const Triple& a, const Triple& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+Triple unit(const Triple& a) { return less({}, a, -1 / sqrt(dot(a, a))); }
+Triple square_to(const Triple& a, const Triple& direction) { return less(a, direction, dot(a, direction)); }
+
+// The mean of 1 / (4 pi r).
+double exact_mean(const Corners& triangle, const Triple& point) {
+  Wide total = 0;
+  Wide area = 0;
+  for (std::size_t side = 0; side < 3; ++side) {
+    const auto corner = [&](std::size_t step) { return less(widened(triangle[(side + step) % 3]), point); };
+    const Triple along = unit(less(corner(1), corner(0)));
+    const Triple across = square_to(less(corner(0), corner(2)), along);
+    area = dot(less(corner(1), corner(0)), along) * sqrt(dot(across, across)) / 2;
+    const Wide aside = dot(corner(0), unit(across));
+    const Triple up = square_to(square_to(corner(0), along), unit(across));
+    const Wide height = sqrt(dot(up, up));
+    const Wide nearest = sqrt(aside * aside + height * height);
+    for (std::size_t end = 0; end < 2 && nearest != 0; ++end) {
+      const Wide ahead = dot(corner(end), along);
+      const Wide distance = sqrt(ahead * ahead + nearest * nearest);
+      const Wide term = aside * log((abs(ahead) + distance) / nearest) -
+                        height * atan(aside * abs(ahead) / (nearest * nearest + height * distance));
+      total += (ahead < 0) == (end == 0) ? term : -term;
+    }
+  }
+  return static_cast<double>(total / area) * quarter_over_pi;
+}
+
+Triple exact_centre(const Corners& triangle) {
+  Triple centre{};
+  for (const Point& corner : triangle) centre = less(centre, widened(corner), Wide(-1) / 3);
+  return centre;
+}
+
+TEST(Triangle, ItsPotentialKeepsItsDigitsAtEveryAspectDistanceOffsetAndSize) {
+  std::mt19937_64 random(1);
+  const auto between = [&](double low, double high) {
+    return std::uniform_real_distribution(low, high)(random);
+  };
+  for (int trial = 0; trial < 330; ++trial) {
+    const double size = std::pow(10, trial % 3 == 0 ? between(-29, 11) : 0);
+    const double width = std::pow(10, -std::min(trial % 11 + between(0, 1), 10.0));
+    const double offset = std::min(std::pow(10, between(-2, 12)), 1e14 * width);
+    const double turn = trial % 5 == 0 ? 0 : between(0, 6);
+    const auto place = [&](double x, double y, double z) {
+      const double turned = x * std::sin(turn) + y * std::cos(turn);
+      return Point{size * (offset + x * std::cos(turn) - y * std::sin(turn)),
+                   size * (offset + turned * std::cos(turn) - z * std::sin(turn)),
+                   size * (turned * std::sin(turn) + z * std::cos(turn))};
+    };
+    // A needle or a cap.
+    const double apex = trial % 2 == 0 ? width * between(-1, 1) : between(0, 1);
+    Corners triangle{place(0, 0, 0), place(1, 0, 0), place(apex, width, 0)};
+    std::ranges::shuffle(triangle, random);
+    SCOPED_TRACE(testing::Message() << "size " << size << ", width " << width << ", offset " << offset
+                                    << ", apex " << apex);
+    const Cell cell = triangle_cell(triangle);
+    EXPECT_NEAR(cell.diagonal / exact_mean(triangle, exact_centre(triangle)), 1, 4e-15);
+
+    std::vector<Point> points{triangle[0], place(0.5, 0, 0), place(2, 0, 0)};
+    for (const double gap : {width * 1e-6, width, std::sqrt(width), 2.0}) {
+      points.push_back(place(between(-2, 3), gap * between(-1, 1), 0));
+      points.push_back(place(between(0, 1), gap * between(-1, 1), gap * between(-1, 1)));
+      points.push_back(place(apex + gap * between(-1, 1), width, gap * between(-1, 1)));
+    }
+    for (const Point& point : points) {
+      EXPECT_NEAR(triangle_potential(triangle, {point}) / cell.area / exact_mean(triangle, widened(point)), 1,
+                  1e-13)
+          << "point " << &point - points.data();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace bem

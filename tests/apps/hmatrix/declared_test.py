@@ -1,0 +1,120 @@
+"""Kernels that are declared smooth, though samples miss what matters in them: declared_test.py BUILD_FOLDER.
+
+Each of TROTH_TEST_SEEDS after the first also draws a system of over 65,536 points.
+"""
+
+import os
+import shutil
+import subprocess
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from kernels_test import BUILD, POINTS, SEEDS, TableCase, distances, square
+
+# Of the squared distance over the length, with the distance at which it is below 1e-17.
+SHORT = {"gaussian": (lambda s: np.exp(-s), 6.3),
+         "screened": (lambda s: np.exp(4 - 4 * np.sqrt(1 + s)) / np.sqrt(1 + s), 10.2)}
+
+
+def sparse_product(points: np.ndarray, kind: str, length: float) -> Callable[[np.ndarray], np.ndarray]:
+    kernel, reach = SHORT[kind]
+    order = np.argsort(points[:, 0])
+    sites = points[order] / length
+    parts = []
+    for first in range(0, len(sites), 256):
+        rows = sites[first:first + 256]
+        low, high = np.searchsorted(sites[:, 0], [rows[0, 0] - reach, rows[-1, 0] + reach])
+        squares = sum((rows[:, None, axis] - sites[low:high, axis]) ** 2 for axis in range(2))
+        i, j = np.nonzero(squares < reach**2)
+        parts.append((order[first + i], order[low + j], kernel(squares[i, j])))
+    targets, sources, entries = map(np.concatenate, zip(*parts))
+    return lambda x: np.bincount(targets, entries * x[sources]) + 0.1 * x
+
+
+def conjugate_gradients(times: Callable[[np.ndarray], np.ndarray], load: np.ndarray) -> np.ndarray:
+    x, rest, direction = 0 * load, load, load
+    while rest @ rest > 1e-30 * (load @ load):
+        image = times(direction)
+        step = rest @ rest / (direction @ image)
+        x, rest, before = x + step * direction, rest - step * image, rest @ rest
+        direction = rest + rest @ rest / before * direction
+    return x
+
+
+class Large(TableCase):
+    def check_sparse(self, points: np.ndarray, kind: str, length: float, tolerance: float, *words: str) -> None:
+        load = np.sin(points[:, 0] / 20) + 1
+        points.tofile(self.folder / "points")
+        load.tofile(self.folder / "loads")
+        done = subprocess.run([BUILD / "tests/hmatrix_short_range", kind, str(length), str(tolerance), *words],
+                              cwd=self.folder, capture_output=True, text=True, env=os.environ | {"TROTH_WORKERS": "4"})
+        times = sparse_product(points, kind, length)
+        self.assert_solved(done, conjugate_gradients(times, load), tolerance)
+        self.assertLess(np.linalg.norm(np.fromfile(self.folder / "product") - times(load)),
+                        tolerance * np.linalg.norm(times(load)))
+
+    def test_a_well_conditioned_matrix_is_not_called_singular(self) -> None:
+        self.check_sparse(square(np.random.default_rng(0), 20_000) * 20_000**0.5, "gaussian", 0.3, 1e-4)
+
+    def test_a_proof_misses_no_entry_at_any_size(self) -> None:
+        self.check_sparse(square(np.random.default_rng(3), 66_000) * 66_000**0.5, "gaussian", 0.5, 1e-7)
+        for seed in SEEDS[1:]:
+            with self.subTest(seed=seed):
+                random = np.random.default_rng(seed)
+                points = square(random, random.integers(65_537, 70_000)) * 260
+                if random.integers(2):
+                    points[:, 1] = 3 * np.round(points[:, 1] / 3)  # along survey lines
+                self.check_sparse(points, random.choice(list(SHORT)), random.uniform(0.3, 1),
+                                  10.0 ** -random.integers(3, 10), *["once"] * random.integers(2))
+
+
+class Small(TableCase):
+    WORDS = ("smooth",)
+
+    def test_drawn_systems_are_within_their_tolerance_or_beyond_a_double(self) -> None:
+        for seed in range(24 * len(SEEDS)):
+            with self.subTest(seed=seed):
+                self.check_drawn(np.random.default_rng(seed))
+
+    def check_drawn(self, random: np.random.Generator) -> None:
+        points = POINTS[random.choice(list(POINTS))](random, 900)
+        points[:9] = points[9:18] + 10 ** random.uniform(-12, -3)
+        kernel, _ = SHORT[random.choice(list(SHORT))]
+        matrix = kernel((distances(points) / random.uniform(0.005, 0.03)) ** 2) + 0.1 * np.eye(900)
+        matrix *= random.uniform(1, 3, 900)
+        size, power = random.choice([0, 0, -700, -330, 330, 700]), random.choice([0, 0, -1070, -830, 830, 1015])
+        load = np.round(random.normal(size=900) * 9)
+        verb, exact, exponent = [((), np.linalg.solve(matrix, load), power - size),
+                                 (("adjoint",), np.linalg.solve(matrix.T, load), power - size),
+                                 (("multiply",), matrix @ load, power + size)][random.integers(3)]
+        tolerance = 10.0 ** -random.integers(2, 12)
+        done = self.run_program(points + 10 ** random.uniform(0, 7), np.ldexp(matrix, size), np.ldexp(load, power),
+                                tolerance, 16, 256, *verb, *["once"] * random.integers(2))
+        if done.returncode != 0:
+            self.assertIn("so near zero" if exponent < 0 else "too large for a double", done.stderr)
+        with np.errstate(over="ignore"):
+            found = np.fromfile(self.folder / "x") if done.returncode == 0 else np.ldexp(exact, exponent)
+        error = np.linalg.norm(np.ldexp(found, -exponent) - exact) / np.linalg.norm(exact)
+        self.assertTrue(error < tolerance if done.returncode == 0 else error > tolerance / 3, (error, done.stderr))
+
+    def test_factors_are_refused_if_any_one_far_entry_differs(self) -> None:
+        points = np.c_[np.arange(600.0), np.zeros((600, 2))]
+        matrix = 1 / (1 + distances(points))
+        self.check(points, matrix, 1e-4, 32, 256, "save")
+        self.check(points, matrix, 1e-4, 32, 256, "factors")
+        matrix[5, 590] += 1e-9
+        self.assertIn("another matrix", self.run_program(points, matrix, points[:, 0], 1e-4, 32, 256, "factors").stderr)
+
+    def test_factors_that_180993d5_saved_still_solve(self) -> None:
+        points = np.c_[np.arange(260.0), np.zeros((260, 2))]
+        shutil.copy(Path(__file__).with_name("180993d5-smooth.hlu"), self.folder / "factors")
+        self.check(points, 1 / (1 + distances(points)), 1e-2, 16, 1024, "factors")
+        done = self.run_program(points, 1 / (2 + distances(points)), points[:, 0], 1e-2, 16, 1024, "factors")
+        self.assertIn("another matrix", done.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()
