@@ -3,9 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/delivered_files.hpp"
-#include "cli/stored_results.hpp"
 #include "folder/emitted_file.hpp"
-#include "folder/leftovers.hpp"
 #include "launch/mail.hpp"
 
 namespace troth::cli {
@@ -22,42 +20,6 @@ bool holds_letter(const fs::path& file, const Addressee& job, const keeper::Lett
   checksum.add(keeper::letter_line(job.id, job.life, true, letter.name));
   keeper::read_chunks(file, std::bind_front(&keeper::Checksum::add, &checksum));
   return checksum.blob().hash == letter.blob.hash;
-}
-
-// By name, the copies of the files that were emitted by a job that has not been deleted.
-std::map<std::string, std::vector<fs::path>> stored_copies(const std::vector<fs::path>& keepers,
-                                                           Addressee& job) {
-  keeper::Lives deleted;
-  std::vector<fs::path> kept;
-  for (const fs::path& folder : keepers) {
-    deleted.add(keeper::read_deletions(folder / keeper::deletions_file).lives);
-    for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder))
-      std::ranges::copy(keeper::list_folder(node), std::back_inserter(kept));
-  }
-  std::map<std::string, std::vector<fs::path>> copies;
-  for (const bool is_named = !job.life.empty(); const fs::path& file : kept) {
-    const Json line = file.stem() == job.id ? keeper::header_of_kept(file) : Json();
-    if (line.is_null() || line.value("annex", "") != keeper::emitted_annex) continue;
-    const std::string life = line.at("life");
-    if (deleted.contains(life) || (is_named && life != job.life)) continue;
-    if (!job.life.empty() && life != job.life) {
-      throw std::runtime_error(fmt::format("two jobs named {0} have emitted files; give {0}@{1} or {0}@{2}",
-                                           job.id, job.life, life));
-    }
-    job.life = life;
-    copies[line.value("name", "")].push_back(file);
-  }
-  return copies;
-}
-
-// Copies of one name on the disk have the same bytes, so one that is sound stands for all.
-std::vector<fs::path> sound_values(const std::vector<fs::path>& copies) {
-  std::vector<fs::path> values;
-  for (const fs::path& copy : copies) {
-    if (std::ranges::count(values, copy.filename(), &fs::path::filename) == 0 && is_sound(copy))
-      values.push_back(copy);
-  }
-  return values;
 }
 
 void announce_written(const fs::path& file) { remark("wrote {}\n", file.string()); }
@@ -166,27 +128,6 @@ void EmittedFiles::deliver_rest(keeper::Unpacked& result) {
     deliver(false);
   }
   miss_unlisted_files(result, std::max(listed_, written_.size()));
-}
-
-std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addressee& job,
-                               const fs::path& folder, keeper::Unpacked& result) {
-  Addressee found = job;
-  std::size_t written = 0;
-  for (const auto& [name, copies] : stored_copies(keepers, found)) {
-    const std::vector<fs::path> values = sound_values(copies);
-    if (values.size() > 1) throw std::runtime_error(launch::second_value_error(true, name));
-    if (values.empty()) {
-      remark("troth: every copy of {} here is damaged\n", launch::describe_letter(true, name));
-      continue;
-    }
-    const std::size_t line_bytes = keeper::letter_line(found.id, found.life, true, name).size();
-    const auto read = [&](const auto& begin) {
-      keeper::read_chunks(values.front(), keeper::skipping(line_bytes, begin()));
-    };
-    announce_written(write_emitted(folder, name, read, result));
-    ++written;
-  }
-  return written;
 }
 
 }  // namespace troth::cli

@@ -62,9 +62,4 @@ class EmittedFiles {
   bool has_inputs_ = false;
 };
 
-// The same as EmittedFiles, from the folders of keepers that have stopped. `life` may be "", unless the
-// folders know several of that id. Returns how many it wrote, which may not be all.
-std::size_t write_stored_files(const std::vector<fs::path>& keepers, const Addressee& job,
-                               const fs::path& folder, keeper::Unpacked& result);
-
 }  // namespace troth::cli

@@ -11,19 +11,15 @@ namespace troth::cli {
 
 namespace {
 
-// The copies of one life's emitted files.
+// The copies of one life's messages and emitted files.
 class StoredFiles {
  public:
   // `life` may be "", unless the folders know several of that id.
   StoredFiles(const fs::path& dir, std::string id, std::string life)
       : id_(std::move(id)), life_(std::move(life)) {
     const std::vector<fs::path> keepers = stored_keepers(dir);
-    for (const fs::path& folder : keepers) {
-      keeper::Deletions noted = keeper::read_deletions(folder / keeper::deletions_file);
-      deleted_.add(noted.lives);
-      disowned_.merge(noted.superseded_results);
-      disowned_.insert(noted.old_results.begin(), noted.old_results.end());
-    }
+    for (const fs::path& folder : keepers)
+      deleted_.add(keeper::read_deletions(folder / keeper::deletions_file).lives);
     for (const bool is_named = !life_.empty(); const fs::path& folder : keepers) {
       for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder)) {
         for (const fs::path& file : keeper::list_folder(node)) add(folder, file, is_named);
@@ -33,22 +29,23 @@ class StoredFiles {
 
   using Hashes = std::map<std::string, std::string>;  // by name
 
-  // Throws if they are of two pasts.
+  // The emitted files. Throws if the letters are of two pasts, which differ in some message or file.
   [[nodiscard]] Hashes confirmed() const {
-    Hashes hashes;
+    std::map<bool, Hashes> by_kind;
     for (const auto& [hash, file] : files_) {
-      if (!file.is_confirmed || disowned_.contains(hash)) continue;
       // A name can be believed only in a sound copy.
-      const std::optional<fs::path> copy = sound_copy(hash);
+      const std::optional<fs::path> copy = file.is_confirmed ? sound_copy(hash) : std::nullopt;
       if (!copy) continue;
-      const std::string name = keeper::header_of_kept(*copy).at("name");
-      if (hashes.emplace(name, hash).second) continue;
+      const Json line = keeper::header_of_kept(*copy);
+      const bool is_emitted = line.at("annex") == keeper::emitted_annex;
+      const std::string name = line.at("name");
+      if (by_kind[is_emitted].emplace(name, hash).second) continue;
       throw std::runtime_error(
           fmt::format("these folders have {} of job {} with two contents, and only a running cluster knows "
                       "which stands",
-                      launch::describe_letter(true, name), id_));
+                      launch::describe_letter(is_emitted, name), id_));
     }
-    return hashes;
+    return by_kind[true];
   }
 
   // Returns how many it wrote.
@@ -69,14 +66,14 @@ class StoredFiles {
 
  private:
   struct File {
-    std::string name;
+    std::string title;
     std::vector<fs::path> copies;
     bool is_confirmed = false;
   };
 
   void add(const fs::path& folder, const fs::path& copy, bool is_named) {
     const Json line = copy.stem() == id_ ? keeper::header_of_kept(copy) : Json();
-    if (line.is_null() || line.value("annex", "") != keeper::emitted_annex) return;
+    if (line.is_null() || !line.contains("name")) return;
     const std::string life = line.at("life");
     if (deleted_.contains(life) || (is_named && life != life_)) return;
     if (!life_.empty() && life != life_) {
@@ -85,7 +82,8 @@ class StoredFiles {
     }
     life_ = life;
     File& file = files_[copy.extension().string().substr(1)];
-    file.name = line.value("name", "");
+    file.title =
+        launch::describe_letter(line.value("annex", "") == keeper::emitted_annex, line.value("name", ""));
     file.copies.push_back(copy);
     file.is_confirmed = file.is_confirmed || !keeper::is_provisional(folder, copy.filename());
   }
@@ -95,14 +93,13 @@ class StoredFiles {
     if (file == files_.end()) return std::nullopt;
     const std::vector<fs::path>& copies = file->second.copies;
     if (const auto copy = std::ranges::find_if(copies, is_sound); copy != copies.end()) return *copy;
-    remark("troth: every copy of {} here is damaged\n", launch::describe_letter(true, file->second.name));
+    remark("troth: every copy of {} here is damaged\n", file->second.title);
     return std::nullopt;
   }
 
   const std::string id_;
   std::string life_;
   keeper::Lives deleted_;
-  std::set<std::string> disowned_;     // hashes that the catalog does not list, since it has gone back
   std::map<std::string, File> files_;  // by hash
 };
 

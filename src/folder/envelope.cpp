@@ -48,11 +48,4 @@ void write_envelope(const fs::path& envelope, std::uint64_t bytes,
   sync_name(envelope);
 }
 
-void leave_envelope(const fs::path& envelope, const fs::path& checkpoint_dir, const std::string& name) {
-  Draft draft(checkpoint_dir);
-  read_chunks(envelope, std::bind_front(&Draft::append, &draft));
-  make_durable_folder(lasting_envelopes(checkpoint_dir, true));
-  put_in_place(draft, lasting_envelopes(checkpoint_dir, true) / plain_name(name));
-}
-
 }  // namespace troth::keeper

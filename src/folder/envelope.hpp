@@ -25,6 +25,4 @@ Blob read_envelope(const fs::path& envelope, const Sink& sink);
 void write_envelope(const fs::path& envelope, std::uint64_t bytes,
                     const std::function<void(const std::function<Sink()>&)>& read);
 
-void leave_envelope(const fs::path& envelope, const fs::path& checkpoint_dir, const std::string& name);
-
 }  // namespace troth::keeper

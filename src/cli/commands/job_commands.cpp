@@ -10,7 +10,7 @@
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
-#include "cli/stored_results.hpp"
+#include "cli/stored_files.hpp"
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
 #include "control/unfinished_files.hpp"
@@ -52,42 +52,6 @@ std::map<std::string, std::string> tell_machines(Client& client, const keeper::D
                       failures.begin()->first, failures.begin()->second));
     }
   }
-}
-
-// The same as obtain_result(), for a cluster that has stopped. None if its folders know nothing of the job.
-std::optional<keeper::Unpacked> read_stopped_cluster(const JobCommandOptions& options, const fs::path& out) {
-  const fs::path& dir = options.where.dir;
-  const keeper::JobName name(options.job);
-  const Addressee job{name.id, name.key.empty() ? read_receipt(dir, name.id) : name.key};
-  const auto write_without_result = [&] {
-    keeper::Unpacked none;
-    none.inputs = keeper::JobInputs::unknown();
-    return options.with_emitted ? write_stored_files(stored_keepers(dir), job, out, none) : 0;
-  };
-  std::optional<keeper::Unpacked> result;
-  try {
-    result = read_stored_result(dir, options.job, out);
-  } catch (const std::runtime_error&) {
-    write_without_result();
-    throw;
-  }
-  if (!result) {
-    const std::size_t written = write_without_result();
-    if (written == 0) return std::nullopt;
-    throw std::runtime_error(
-        fmt::format("these folders have {} of job {}'s emitted files, and only a running cluster knows "
-                    "whether that is all",
-                    written, options.job));
-  }
-  if (!options.with_emitted || result->life.empty()) return result;
-  const std::size_t written = write_stored_files(stored_keepers(dir), {name.id, result->life}, out, *result);
-  if (written < result->emitted_files) {
-    result->spared.push_back(
-        fmt::format("these folders have {} of job {}'s {} emitted files; start the cluster, or give a folder "
-                    "that has every keeper's",
-                    written, options.job, result->emitted_files));
-  }
-  return result;
 }
 
 keeper::Unpacked fetch_with_emitted(Client& client, const JobCommandOptions& options, const fs::path& out) {
@@ -165,7 +129,8 @@ keeper::Unpacked obtain_result(const JobCommandOptions& options, const fs::path&
     const fs::path& dir = options.where.dir;
     if (dynamic_cast<const NotRunning*>(&error) != nullptr ||
         !security::Credentials::exist_in(dir / keeper::credentials_folder)) {
-      if (auto stored = read_stopped_cluster(options, out)) return std::move(*stored);
+      const auto read = options.with_emitted ? read_stored_job : read_stored_result;
+      if (auto stored = read(dir, options.job, out)) return std::move(*stored);
     } else if (const std::optional<fs::path> kept = folder_with_result(dir, options.job)) {
       throw std::runtime_error(
           fmt::format("{}. The cluster may be running, and have deleted job {} since this folder last heard. "

@@ -66,11 +66,7 @@ Verdict MailCarrier::emit(std::vector<Errand> files, const std::function<void(st
     }
   }
   for (const Letter& letter : letters) machine_.blobs.drop_cached(letter.blob);
-  for (const Errand& file : files) {
-    if (answer && machine_.config.leaves_checkpoints)
-      leave_envelope(envelope_of(file), machine_.config.checkpoint_dir, file.letter.name);
-    discard(envelope_of(file));
-  }
+  for (const Errand& file : files) discard(envelope_of(file));
   return {};
 } catch (const std::exception& error) {
   return {Trouble::unfit, fmt::format("cannot store an emitted file: {}", error.what())};

@@ -33,7 +33,7 @@ class PastTest(EnvoyCase):
         self.troth("up")
         self.troth("resume", job)
 
-    def test_a_stopped_cluster_gives_the_files_that_the_result_names(self) -> None:
+    def answer_monday_and_then_tuesday(self) -> str:
         self.up()
         self.begin_held(job := self.troth("submit", "--", PEN_PAL, "echo").strip())
         for turn in range(2):
@@ -42,6 +42,17 @@ class PastTest(EnvoyCase):
         self.go_back()
         self.troth("resume", job)
         self.tell(job, "in-0", "tuesday")
+        return job
+
+    def test_a_stopped_cluster_with_two_pasts_and_no_result_gives_no_file(self) -> None:
+        job = self.answer_monday_and_then_tuesday()
+        self.troth("down")
+        self.bring_back_kept_files()
+        self.assert_refused("two contents", "result", "--dir", self.dir, job, "--out", "none")
+        self.assertEqual(contents(self.scratch / "none"), {})
+
+    def test_a_stopped_cluster_gives_the_files_that_the_result_names(self) -> None:
+        job = self.answer_monday_and_then_tuesday()
         self.tell(job, "in-1", "")
         self.wait(job)
         self.troth("down")
