@@ -238,6 +238,7 @@ struct JobRecord {
   std::string ungrouped;         // why it has none any longer, or ""
   bool places_inputs =
       false;  // large ones stay on their holders, which a program of an earlier release cannot bear
+  double watched_since = 0;                  // by the Turn; or 0
   std::set<std::string> out_writers;         // see Delivery
   std::string accepted_by_copy;              // see name_of_copy()
   std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
@@ -247,7 +248,7 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
            start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
-           exit_sites, out_writers, accepted_by_copy)
+           exit_sites, out_writers, accepted_by_copy, watched_since)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

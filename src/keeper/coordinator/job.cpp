@@ -135,6 +135,13 @@ void Job::save_spending() {
   if (record_.attempts > 0 && !has_ended(record_.state)) save();
 }
 
+void Job::note_watched(Duration time) {
+  const bool is_worth_a_write = time > 5s;
+  if (has_ended(record_.state) || is_worth_a_write == (record_.watched_since > 0)) return;
+  record_.watched_since = is_worth_a_write ? unix_seconds() - std::chrono::duration<double>(time).count() : 0;
+  save();
+}
+
 void Job::pack_report() {
   ended_at_ = saved_.submitted_at + saved_.figures.value("seconds", 0.0);
   report_ = to_text(Json::array({saved_.figures, saved_.history}));

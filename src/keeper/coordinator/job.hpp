@@ -55,6 +55,8 @@ class Job {
   // `usual` is as for Placement::ask().
   [[nodiscard]] Bid bid(const Fleet& fleet, const SharedNames& usual);
   void follow(const Grant& grant, const Bid& bid, const Fleet& fleet);
+  // For how long the Turn has watched it, which the next coordinator must know.
+  void note_watched(Duration time);
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
   // What the machines that are leaving ask of its attempt, from now on.
   void set_departure(std::optional<Demand> demand) { current_->departure = std::move(demand); }

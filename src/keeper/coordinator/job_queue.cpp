@@ -1,5 +1,7 @@
 #include "keeper/coordinator/job_queue.hpp"
 
+#include "base/seconds.hpp"
+
 #include <algorithm>
 
 #include "folder/set_aside.hpp"
@@ -112,6 +114,7 @@ void JobQueue::schedule(const std::string& hold_up) {
   std::ranges::transform(fleet, std::back_inserter(labels), &Standing::failure_domain);
   const std::vector<Grant> grants = allot(machines, bids, std::move(labels));
 
+  const auto time_since = [](double seconds) { return to_duration(std::max(0.0, unix_seconds() - seconds)); };
   std::vector<Turn::Rival> rivals;
   first_waiting_.clear();
   for (std::size_t index = 0; index < jobs.size(); ++index) {
@@ -122,9 +125,18 @@ void JobQueue::schedule(const std::string& hold_up) {
     if (waits && first_waiting_.empty()) first_waiting_ = record.submission.id;
     if (!job.is_dormant()) active_[record.sequence] = &job;
     if (waits ? !grants[index].jobs.empty() : job.attempt() != nullptr)
-      rivals.push_back({record.sequence, record.submission.priority, waits, record.checkpoints});
+      rivals.push_back({record.sequence, record.submission.priority, waits, record.checkpoints,
+                        record.watched_since > 0 ? time_since(record.watched_since) : Duration(),
+                        time_since(record.submitted_at)});
   }
+  const Turn before = turn_;
   turn_.note(rivals, last_sequence_, now());
+  for (Job* const job : jobs) {
+    const std::uint64_t sequence = job->record().sequence;
+    if (sequence == before.watched() && turn_.watched_since() != before.watched_since())
+      job->note_watched({});
+    if (sequence == turn_.watched()) job->note_watched(now() - turn_.watched_since());
+  }
 }
 
 void JobQueue::explain(const Job& job, Json& summary) const {

@@ -1,6 +1,7 @@
 #include "keeper/coordinator/turn.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace troth::keeper {
 
@@ -19,12 +20,16 @@ void Turn::note(const std::vector<Rival>& rivals, std::uint64_t last_sequence, I
   const bool is_stuck =
       own != rivals.end() && own->checkpoints == checkpoints_ && (own->waits || now < waited_at_ + length);
   if (!is_stuck || (oldest->waits && oldest->sequence < watched_)) {
-    *this = {};
+    const std::uint64_t before = std::exchange(*this, {}).watched_;
     if (oldest == rivals.end() || !oldest->waits) return;
     watched_ = oldest->sequence;
     checkpoints_ = oldest->checkpoints;
-    since_ = waited_at_ = now;
+    waited_at_ = now;
+    since_ = now - (watched_ == before ? Duration() : oldest->watched_for);
     last_timely_ = last_sequence;
+    for (const Rival& each : rivals) {
+      if (now - each.age > since_ + patience) last_timely_ = std::min(last_timely_, each.sequence - 1);
+    }
     return;
   }
   if (own->waits) waited_at_ = now;

@@ -24,12 +24,16 @@ class Turn {
     std::int32_t priority = 0;
     bool waits = false;
     std::uint32_t checkpoints = 0;
+    Duration watched_for{};  // by earlier coordinators
+    Duration age{};          // since it was submitted
   };
 
   // `last_sequence` is that of the newest job of all.
   void note(const std::vector<Rival>& rivals, std::uint64_t last_sequence, Instant now);
   // The sequence of the job that goes first, or 0.
   [[nodiscard]] std::uint64_t holder() const { return has_turn_ ? watched_ : 0; }
+  [[nodiscard]] std::uint64_t watched() const { return watched_; }
+  [[nodiscard]] Instant watched_since() const { return since_; }
 
  private:
   std::uint64_t watched_ = 0;

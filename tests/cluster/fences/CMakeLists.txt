@@ -1,3 +1,5 @@
+troth_test(turn_test UNSANITIZED SOURCES turn_test.cpp LIBRARIES troth_keeper)
+
 add_executable(envoy envoy.cpp)
 target_link_libraries(envoy PRIVATE troth::troth ${CMAKE_DL_LIBS})
 add_library(held_folder MODULE held_folder.cpp)

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import signal
 
 from envoys import EnvoyCase
@@ -43,3 +44,10 @@ class RetryTest(EnvoyCase):
         self.release()
         self.await_end_within(job, 10)
         self.assertGreater(self.wait(job)["attempts"], 2)
+
+    def test_the_catalog_knows_since_when_a_job_has_waited(self) -> None:
+        self.up()
+        self.submit_held(options=("--priority", 5))
+        self.submit()
+        records = self.folder("m0") / "catalog/records"
+        eventually("it is recorded", lambda: re.search(rb'watched_since\W+[1-9]', records.read_bytes()))
