@@ -269,7 +269,8 @@ inline constexpr const char* catalog_key = "catalog";
 inline constexpr const char* departures_key = "departures";
 
 struct Leaver {
-  enum class Stage { retiring, draining, free, replaced };  // free: it may stop
+  // free: it may stop. halting: every machine has notice.
+  enum class Stage { retiring, draining, free, replaced, halting };
 
   std::string boot;
   Stage stage = Stage::retiring;
@@ -446,6 +447,7 @@ struct Share {
   std::string identity;
   std::vector<int> pids;
   std::vector<int> group_pids;
+  bool has_group = false;            // it runs one, or has the only copy of one's result
   std::int64_t restored_tasks = -1;  // from the root's machine, once every domain has resumed
   Verdict verdict;
   Blob result;
@@ -457,7 +459,7 @@ struct Share {
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
            identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
-           pauses, segments)
+           pauses, segments, has_group)
 
 struct Report {
   Member member;

@@ -32,9 +32,10 @@ struct GroupOrder {
   Signal signal;
   bool is_finished = false;  // its one machine then only keeps `result`
   Blob result;
+  bool is_fetched = false;  // the dispatcher has `result` too
 };
 TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, held_as, layout, signal,
-           is_finished, result)
+           is_finished, result, is_fetched)
 
 // A machine runs one group of a job at a time.
 struct HandReport {
