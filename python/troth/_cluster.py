@@ -1,10 +1,11 @@
 """A cluster, in the manner of an executor."""
 
+import atexit
 import collections
 import concurrent.futures
 import os
+import shutil
 import tempfile
-import threading
 import time
 import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -13,10 +14,19 @@ from typing import Any
 
 from ._errors import Closed, UsageError
 from ._job import Job, Watcher
-from ._result import Result, remove_with
+from ._result import Result
 from ._session import Link, Session, find_command
 from ._solver import make_way, solvers_of
 from ._submission import Argument, Content, FileName, Inputs, option_words, word
+
+
+def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int) -> None:
+    if os.getpid() != pid:
+        return
+    if (in_use := link()) is not None:
+        in_use.close()
+    owner.close()
+    shutil.rmtree(folder, ignore_errors=True)
 
 
 class Cluster:
@@ -40,10 +50,12 @@ class Cluster:
             owner.close()
             raise
         link = Link(program, folder, ())
-        if dir is None:
-            # Results hold the link, so their files can be read after the cluster has stopped.
-            remove_with(link, folder)
         self._open(link, owner)
+        if dir is None:
+            # Jobs and results hold the link, and their files can be read after the cluster has stopped.
+            weakref.finalize(link, remove_cluster, weakref.ref(link), owner, folder, os.getpid())
+        else:
+            atexit.register(self._close)
 
     @classmethod
     def join(cls, dir: FileName, *, connect: str | Sequence[str] = (), command: FileName = "troth") -> "Cluster":
@@ -53,17 +65,15 @@ class Cluster:
         link.call("status", jobs=False)
         cluster = cls.__new__(cls)
         cluster._open(link, None)
+        atexit.register(cluster._close)
         return cluster
 
     def _open(self, link: Link, owner: Session | None) -> None:
         self._link = link
         self._owner = owner
         self._watcher = Watcher(lambda: make_way(link))
-        self._lock = threading.Lock()
         self._unfinished: set[concurrent.futures.Future[Result]] = set()
         self._is_closing = False
-        # This keeps the cluster for its jobs until it is called. At exit, it runs before the folder's removal.
-        self._close_once = weakref.finalize(self, self._close)
 
     @property
     def dir(self) -> Path:
@@ -103,9 +113,8 @@ class Cluster:
             if any("\0" in each for each in [*words, *map(word, inputs)]):
                 raise UsageError("arguments, variables and names cannot hold a null character")
             job = self._watch(self._link.call("submit", words=words, inputs=files.named))
-        with self._lock:
-            self._unfinished.add(job)
-        job.add_done_callback(self._forget)
+        self._unfinished.add(job)
+        job.add_done_callback(self._unfinished.discard)
         return job
 
     def map(self, program: FileName | Sequence[Argument], /, *iterables: Iterable[Argument],
@@ -117,6 +126,7 @@ class Cluster:
         """
         deadline = None if timeout is None else time.monotonic() + timeout
         first: Sequence[Argument] = [program] if isinstance(program, (str, os.PathLike)) else program
+        keywords = {name: list(value) if isinstance(value, Iterator) else value for name, value in keywords.items()}
         jobs = collections.deque(self.submit(word(first[0]), *first[1:], *rest, **keywords) for rest in zip(*iterables))
 
         def results() -> Iterator[Result]:
@@ -144,8 +154,7 @@ class Cluster:
         The futures of jobs that have not ended by then raise `Closed`. A `Solver` that is open is cancelled.
         """
         self._is_closing = True
-        with self._lock:
-            jobs = [] if self._link.is_inherited() else list(self._unfinished)
+        jobs = [] if self._link.is_inherited() else list(self._unfinished.copy())
         try:
             self._cancel_solvers()
             if cancel_futures:
@@ -154,7 +163,8 @@ class Cluster:
             if wait:
                 concurrent.futures.wait(jobs)
         finally:
-            self._close_once()
+            atexit.unregister(self._close)
+            self._close()
         self._watcher.join()
 
     def __enter__(self) -> "Cluster":
@@ -167,10 +177,6 @@ class Cluster:
         job = Job(self._link, report)
         self._watcher.add(job)
         return job
-
-    def _forget(self, job: concurrent.futures.Future[Result]) -> None:
-        with self._lock:
-            self._unfinished.discard(job)
 
     def _cancel_solvers(self) -> None:
         for solver in [] if self._link.is_inherited() else solvers_of(self._link):

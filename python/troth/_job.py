@@ -2,13 +2,15 @@
 
 import concurrent.futures
 import contextlib
+import itertools
 import shutil
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, cast
 
+from ._callbacks import LOGGER, call_in_turn, callbacks_afterwards
 from ._errors import Closed, JobFailed, Undelivered, Unreachable
 from ._mail import Emitted, Mail
 from ._result import Result
@@ -29,6 +31,7 @@ class Job(concurrent.futures.Future[Result]):
     """A future of a job's result. `report` is the latest that the cluster has said of it.
 
     The base class counts it as pending until it ends, since unlike a thread it can be cancelled while it runs.
+    It holds no lock of its own, since a finaliser may use it from the middle of any call, in any thread.
     """
 
     def __init__(self, link: Link, report: dict[str, Any]) -> None:
@@ -39,8 +42,9 @@ class Job(concurrent.futures.Future[Result]):
         self._name = f"{self.id}@{report['life']}" if report.get("life") and "@" not in self.id else self.id
         self._link = link
         self._line: str = report["state"]
-        self._lock = threading.Lock()
-        self._has_ended = False
+        self._looks = itertools.count(1)
+        self._newest_look = 0.0
+        super().add_done_callback(lambda job: job.cancelled() and job.set_running_or_notify_cancel())
 
     def __repr__(self) -> str:
         return f"<troth.Job {self.id}: {self._line}>"
@@ -54,6 +58,9 @@ class Job(concurrent.futures.Future[Result]):
     def progress(self) -> float | None:
         """From 0 to 1, or None if the program gives none."""
         return 1.0 if self.state == "done" else self.report.get("progress")
+
+    def add_done_callback(self, fn: "Callable[[Job], object]") -> None:
+        super().add_done_callback(lambda job: call_in_turn(lambda: fn(cast(Job, job))))
 
     def running(self) -> bool:
         return not self.done() and self.state == "running"
@@ -97,9 +104,6 @@ class Job(concurrent.futures.Future[Result]):
         """Ends the job, even if it is running. Returns False if it has ended in another way."""
         if not self.done():
             self._change("cancel")
-            # The watcher may have seen the end first, and not yet have settled the future.
-            with contextlib.suppress(concurrent.futures.CancelledError):
-                self.exception()
         return self.cancelled()
 
     def hold(self) -> None:
@@ -137,16 +141,19 @@ class Job(concurrent.futures.Future[Result]):
         self._refresh()
 
     def _refresh(self) -> None:
-        # The lock spans the call, so that an older report never replaces a newer. Callbacks run outside it.
-        with self._lock:
-            if self._has_ended:
-                return
-            answer = self._link.call("look", job=self._name)
-            self._line = answer["line"]
-            self.report = answer.get("report", self.report)
-            if not answer["ended"]:
-                return
-            self._has_ended = True
+        if self.done():
+            return
+        look: float = next(self._looks)
+        answer: dict[str, Any] = {"report": None, **self._link.call("look", job=self._name)}
+        if answer["ended"]:
+            look = float("inf")
+        if look > self._newest_look:
+            self._line, self.report, self._newest_look = answer["line"], answer["report"] or self.report, look
+        if answer["ended"]:
+            with callbacks_afterwards(), contextlib.suppress(concurrent.futures.InvalidStateError):
+                self._settle()
+
+    def _settle(self) -> None:
         if self.state == "done" and (problem := self.report.get("out", {}).get("error")):
             error = Undelivered(f"job {self.id} is done, but {problem}")
             error.result = Result(self._link, self._name, self.report)
@@ -155,16 +162,12 @@ class Job(concurrent.futures.Future[Result]):
             self.set_result(Result(self._link, self._name, self.report))
         elif self.state == "cancelled":
             super().cancel()
-            self.set_running_or_notify_cancel()
         else:
             self.set_exception(JobFailed(self.report))
 
     def _abandon(self, error: Exception) -> None:
-        with self._lock:
-            if self._has_ended:
-                return
-            self._has_ended = True
-        self.set_exception(error)
+        with callbacks_afterwards(), contextlib.suppress(concurrent.futures.InvalidStateError):
+            self.set_exception(error)
 
 
 class ProgressLine:
@@ -184,6 +187,13 @@ class ProgressLine:
     def close(self) -> None:
         if sys.stderr.isatty():
             self.show("")
+
+
+def survive(step: Callable[..., None], *arguments: object) -> None:
+    try:
+        step(*arguments)
+    except BaseException:
+        LOGGER.exception("exception in the thread that settles jobs, which goes on")
 
 
 class Watcher:
@@ -218,11 +228,12 @@ class Watcher:
         while True:
             with self._changed:
                 jobs = list(self._jobs)
-            self._refresh(jobs)
+            for job in jobs:
+                survive(self._refresh, job, jobs)
             if not any(job.report.get("waits_for") for job in jobs):
                 none_queued_at = time.monotonic()
             elif time.monotonic() > none_queued_at + QUEUED_SECONDS:
-                self._while_any_is_queued()
+                survive(self._while_any_is_queued)
                 none_queued_at = time.monotonic()
             with self._changed:
                 self._jobs = [job for job in self._jobs if not job.done()]
@@ -233,12 +244,12 @@ class Watcher:
                 self._changed.wait(max(by_age, SHORTEST_PAUSE_SECONDS * len(self._jobs)))
 
     @staticmethod
-    def _refresh(jobs: list[Job]) -> None:
-        for job in jobs:
-            try:
-                job._refresh()
-            except (Unreachable, Closed) as error:
-                for each in jobs:
+    def _refresh(job: Job, all_jobs: list[Job]) -> None:
+        try:
+            job._refresh()
+        except (Unreachable, Closed) as error:
+            with callbacks_afterwards():
+                for each in all_jobs:
                     each._abandon(type(error)(f"job {each.id} was not seen to end: {error}"))
-            except Exception as error:
-                job._abandon(error)
+        except Exception as error:
+            job._abandon(error)

@@ -14,6 +14,9 @@ from ._submission import word, write_content
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+LATENESS_SECONDS = 0.45
+LONGEST_CALL_SECONDS = 3600
+
 
 class Emitted:
     """A file that a job has emitted, with its `name` and its `size` in bytes. Each call fetches it."""
@@ -80,7 +83,9 @@ class Mail:
         deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
         while True:
             is_late = time.monotonic() >= deadline
-            answer = self._link.call("emitted", job=self._job, which={**which, "at_once": is_late})
+            left = deadline - time.monotonic()
+            seconds = max(left, 0) + LATENESS_SECONDS if left < LONGEST_CALL_SECONDS else None
+            answer = self._link.call("emitted", seconds=seconds, job=self._job, which={**which, "at_once": is_late})
             if answer["letters"]:
                 return list(answer["letters"])
             if answer["ended"]:

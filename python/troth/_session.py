@@ -1,13 +1,15 @@
 """The way to a cluster: `troth session` processes, which hold the connections and all the rules for using them."""
 
+import concurrent.futures
 import contextlib
 import json
 import os
+import select
 import shutil
 import socket
 import subprocess
-import threading
-from collections.abc import Sequence
+import weakref
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -51,7 +53,7 @@ class Session:
                                              stdout=other_end.fileno(), start_new_session=True)
         self._replies = self._socket.makefile("rb")
 
-    def call(self, request: dict[str, Any], attachment: bytes | None = None) -> Any:
+    def call(self, request: dict[str, Any], attachment: bytes | None = None, seconds: float | None = None) -> Any:
         if attachment is not None:
             request = {**request, "attached": len(attachment)}
         try:
@@ -63,6 +65,7 @@ class Session:
             with contextlib.suppress(ConnectionError):
                 self._socket.sendall(line, socket.MSG_NOSIGNAL)
                 self._socket.sendall(attachment or b"", socket.MSG_NOSIGNAL)
+            self._await_reply(seconds)
             reply = self._read_reply()
         except ConnectionError:
             reply = None
@@ -76,6 +79,12 @@ class Session:
         if "error" in reply:
             raise CAUSES[reply["cause"]](reply["error"])
         return reply["answer"]
+
+    def _await_reply(self, seconds: float | None) -> None:
+        watch = select.poll()
+        watch.register(self._socket, select.POLLIN)
+        if seconds is not None and not watch.poll(1000 * seconds):
+            raise concurrent.futures.TimeoutError("the cluster has not answered in time")
 
     def _read_reply(self) -> dict[str, Any] | None:
         """None if it is cut short."""
@@ -110,46 +119,62 @@ class Session:
         self._process.wait()
 
 
+def take_each(sessions: list[Session]) -> Iterator[Session]:
+    with contextlib.suppress(IndexError):
+        while True:
+            yield sessions.pop()
+
+
+def close_each(sessions: list[Session], owner_pid: int) -> None:
+    for session in take_each(sessions) if os.getpid() == owner_pid else ():
+        session.close()
+
+
 class Link:
-    """Lends a session to each call, so that a slow upload or `hold` keeps no other thread waiting."""
+    """Lends a session to each call, so that a slow upload or `hold` keeps no other thread waiting.
+
+    It has no lock, which a finaliser could meet again. Each session changes hands in one step, and a call looks at
+    `_closed` after each such step.
+    """
 
     def __init__(self, command: str, folder: Path, connect: Sequence[str]) -> None:
         self.folder = folder
         self._command = command
         self._connect = list(connect)
         self._pid = os.getpid()
-        self._lock = threading.Lock()
         self._idle: list[Session] = []
         self._busy: dict[Session, str] = {}
         self._closed = False
+        weakref.finalize(self, close_each, self._idle, self._pid)
 
     def is_inherited(self) -> bool:
         return os.getpid() != self._pid
 
-    def call(self, kind: str, attachment: bytes | None = None, **fields: Any) -> Any:
+    def call(self, kind: str, attachment: bytes | None = None, seconds: float | None = None, **fields: Any) -> Any:
         if self.is_inherited():
             raise Closed("a Cluster does not work after a fork; use Cluster.join(cluster.dir) in the child")
-        with self._lock:
-            self._require_open(kind)
-            session = self._take_session(kind)
-            self._busy[session] = kind
+        self._require_open(kind)
+        session = self._take_session(kind)
+        self._busy[session] = kind
         answered = False
         try:
+            self._require_open(kind)
             request = {"type": kind, "dir": str(self.folder), "connect": self._connect, **fields}
-            answer = session.call(request, attachment)
+            answer = session.call(request, attachment, seconds)
             answered = True
             return answer
         except Error:
             self._require_open(kind)
             raise
         finally:
-            with self._lock:
-                del self._busy[session]
-                # After a failure its connection may be in the middle of a transfer.
-                if answered and not self._closed:
-                    self._idle.append(session)
-                else:
-                    session.close()
+            del self._busy[session]
+            # After a failure its connection may be in the middle of a transfer.
+            if answered and not self._closed:
+                self._idle.append(session)
+            else:
+                session.close()
+            if self._closed:
+                close_each(self._idle, self._pid)
 
     def output_of(self, verb: str, *words: str) -> str:
         """Runs a command that only prints."""
@@ -161,13 +186,11 @@ class Link:
         return ended.stdout
 
     def close(self) -> None:
-        with self._lock:
-            self._closed = True
-            while self._idle:
-                self._idle.pop().close()
-            for session, kind in self._busy.items():
-                if kind != "result":
-                    session.interrupt()
+        self._closed = True
+        close_each(self._idle, self._pid)
+        for session, kind in self._busy.copy().items():
+            if kind != "result":
+                session.interrupt()
 
     def _require_open(self, kind: str) -> None:
         # A result can be read from the folders of a cluster that has stopped.
@@ -175,8 +198,7 @@ class Link:
             raise Closed("this Cluster has been shut down") from None
 
     def _take_session(self, kind: str) -> Session:
-        while self._idle:
-            session = self._idle.pop()
+        for session in take_each(self._idle):
             if session.is_fit_for(kind):
                 return session
             session.close()

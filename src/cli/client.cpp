@@ -74,10 +74,18 @@ Finding examine(const keeper::Tls& tls, const fs::path& folder, const Json& mach
           fmt::format("{} may be a copy, and its keeper cannot be asked", folder.string())};
 }
 
+// A retired keeper's folder knows the cluster only as it was, which in a copy means the original.
+std::vector<fs::path> folders_in_service(const fs::path& dir) {
+  std::vector<fs::path> folders = keeper_folders(dir);
+  const auto is_retired = [](const fs::path& folder) { return fs::exists(folder / keeper::retired_file); };
+  if (!std::ranges::all_of(folders, is_retired)) std::erase_if(folders, is_retired);
+  return folders;
+}
+
 // The cluster that most of the first few keepers in `dir` belong to, or "", which any will answer.
 std::string cluster_of(const fs::path& dir) {
   if (Sides sides = sides_in(dir); !sides.cluster.empty()) return std::move(sides.cluster);
-  std::vector<fs::path> folders = keeper_folders(dir);
+  std::vector<fs::path> folders = folders_in_service(dir);
   folders.resize(std::min<std::size_t>(folders.size(), 5));
   std::multiset<std::string> ids;
   for (const fs::path& folder : folders) {
@@ -190,7 +198,7 @@ bool Client::follow_split() {
 }
 
 void Client::refresh_addresses() {
-  std::vector<fs::path> folders = keeper_folders(dir_);
+  std::vector<fs::path> folders = folders_in_service(dir_);
   folders.push_back(dir_);
   const Names noted = addresses_.empty() ? keeper::read_addresses(dir_ / coordinator_file) : Names();
   std::set<std::string> known(addresses_.begin(), addresses_.end());
@@ -361,7 +369,7 @@ Json Client::poll(const std::string& type, const Json& request) {
   try {
     return try_call(type, request, 2s);
   } catch (const NoAnswer& error) {
-    if (!has_answered()) throw;
+    if (!has_answered() && dynamic_cast<const NoCoordinator*>(&error) == nullptr) throw;
     return {{"again", error.what()}, {"unheard", true}};
   }
 }

@@ -91,8 +91,8 @@ class Client {
   Json try_call(const std::string& type, const Json& request, Duration patience);
   // The same, but throws in place of returning "again".
   Json call(const std::string& type, const Json& request, Duration patience = std::chrono::seconds(30));
-  // A job outlives a restart of every keeper. So once the cluster has answered at all, this takes silence for
-  // "again", with "unheard".
+  // A job outlives a restart of every keeper. So once the cluster has answered at all, or while some keeper
+  // may only be paused, this takes silence for "again", with "unheard".
   Json poll(const std::string& type, const Json& request);
 
   // For this long, a cluster that has yet to answer is taken to be starting.

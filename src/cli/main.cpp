@@ -11,6 +11,11 @@ int main(int argc, char** argv) {
   constexpr int usage_status = 2;
   constexpr int interrupted_status = 128 + SIGINT;
   (void)std::signal(SIGPIPE, SIG_IGN);
+  // Whoever started this may have left children unseen or signals blocked, and keepers would inherit that.
+  (void)std::signal(SIGCHLD, SIG_DFL);
+  sigset_t none{};
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
   troth::reserve_standard_streams();
 
   command_line().assign(argv, argv + argc);

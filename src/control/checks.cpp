@@ -6,6 +6,7 @@ namespace troth::keeper {
 
 std::string excess_of(const Submission& submission) {
   constexpr std::size_t max_argument_bytes = std::size_t{256} << 10;
+  constexpr std::size_t max_shared_path_bytes = std::size_t{2} << 20;
   std::size_t bytes = 0;
   std::set<std::string_view> arguments;
   for (const std::string_view argument : submission.command) {
@@ -13,7 +14,12 @@ std::string excess_of(const Submission& submission) {
     arguments.insert({argument, argument.substr(argument.find('=') + 1)});
   }
   for (const auto& [name, value] : submission.environment) bytes += name.size() + value.size() + 2;
-  for (const auto& [name, blob] : submission.inputs) bytes += arguments.contains(name) ? 0 : name.size() + 1;
+  std::size_t shared_bytes = 0;
+  for (const auto& [name, blob] : submission.inputs)
+    (submission.shared_inputs.contains(name) ? shared_bytes : bytes) +=
+        arguments.contains(name) ? 0 : name.size() + 1;
+  if (shared_bytes > max_shared_path_bytes)
+    return "the paths of a job's shared files may take up to 2 MiB; name their folder by a shorter path";
   for (const auto& [name, source] : submission.sources)
     bytes += name.size() + source.job.size() + source.file.size();
   return bytes > max_argument_bytes

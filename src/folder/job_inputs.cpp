@@ -35,7 +35,10 @@ JobInputs::JobInputs(const Json& list) {
   for (const Json& input : list) {
     const fs::path path = launch::decode_name(input.at("path"));
     if (struct stat status{}; ::stat(path.c_str(), &status) == 0)
-      present_.emplace(status.st_dev, status.st_ino);
+      present_.emplace(std::pair(status.st_dev, status.st_ino), path);
+    std::error_code unseen;
+    by_last_name_.emplace(fs::weakly_canonical(path, unseen).filename(), path);
+    by_last_name_.emplace(path.filename(), path);
     const Blob blob = input.at("blob");
     (input.value("shared", false) ? shared_ : by_size_[blob.bytes]).emplace(blob.hash, path);
   }
@@ -50,7 +53,15 @@ JobInputs JobInputs::unknown() {
 bool JobInputs::contains(const fs::path& file) const {
   struct stat status {};
   if (::stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return false;
-  if (are_unknown_ || present_.contains({status.st_dev, status.st_ino})) return true;
+  const auto is_among = [&](const auto& candidates) {
+    return std::any_of(candidates.first, candidates.second, [&](const auto& input) {
+      std::error_code absent;
+      return fs::equivalent(file, input.second, absent);
+    });
+  };
+  if (are_unknown_ || is_among(present_.equal_range({status.st_dev, status.st_ino})) ||
+      is_among(by_last_name_.equal_range(file.filename())))
+    return true;
   if (status.st_size == 0) return false;
   const auto alike = by_size_.find(static_cast<std::uint64_t>(status.st_size));
   return (alike != by_size_.end() && has_moved_to(file, alike->second, identify)) ||

@@ -2,7 +2,7 @@
 // the result's files can spare them, from any folder and with no cluster.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "control/files.hpp"
 
@@ -20,7 +20,9 @@ class JobInputs {
   [[nodiscard]] bool contains(const fs::path& file) const;
 
  private:
-  std::set<std::pair<dev_t, ino_t>> present_;
+  // These two only find paths to look at, since an editor may have replaced an input since.
+  std::multimap<std::pair<dev_t, ino_t>, fs::path> present_;
+  std::multimap<fs::path, fs::path> by_last_name_;
   // These two have paths by their hashes. A shared input's size is not known.
   std::map<std::uint64_t, std::multimap<std::string, fs::path>> by_size_;
   std::multimap<std::string, fs::path> shared_;

@@ -164,7 +164,7 @@ class Keeper {
     if (founds_after_all_ && machine_.identity.id().empty()) restore_founding(machine_);
     if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.
-    const bool abandoned = leased && !machine_.config.leaves_checkpoints;
+    const bool abandoned = leased && !machine_.config.outlives_lease && !machine_.config.leaves_checkpoints;
     if (!machine_.config.checkpoint_dir.empty()) {
       std::error_code not_empty;
       abandoned ? discard(machine_.checkpoints.root())

@@ -1,4 +1,4 @@
-"""What a job under Slurm leaves of the files that it emits."""
+"""What a job under Slurm makes of its files and its step."""
 
 import pathlib
 import shutil
@@ -7,7 +7,9 @@ import sys
 from courier_case import COURIER, texts_in
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "launching"))
-from test_slurm import SlurmTest, setUpModule  # noqa: E402, F401
+from test_slurm import SRUN, SlurmTest, setUpModule  # noqa: E402, F401
+
+RUN = "troth run --workers 1 --nodes 1"
 
 
 class FilesTest(SlurmTest):
@@ -27,3 +29,22 @@ class FilesTest(SlurmTest):
         self.assertEqual((self.home / "x").read_text(), "tuesday")
         self.assertEqual(self.script("y=first y:result"), 1)
         self.assert_left(4, "undelivered.json", {"y": "result", "y.result": "first"})
+
+
+class StepTest(SlurmTest):
+    def setUp(self) -> None:
+        super().setUp()
+        shutil.copy(COURIER, self.home)
+
+    def test_the_file_that_was_the_standard_input_is_not_replaced(self) -> None:
+        self.ada("echo mine >x")
+        step = self.ada(f"{SRUN} --nodes=2 {RUN} --stdin ./courier script x:new <x")
+        self.assertEqual((step.returncode, (self.home / "x").read_text()), (1, "mine\n"), step.stderr)
+
+    def test_a_pipe_that_never_ends_holds_up_no_job_that_leaves_it_alone(self) -> None:
+        step = self.ada(f"mkfifo pipe; exec 3<>pipe; echo >&3; {SRUN} --nodes=2 {RUN} ./courier script x:1 <&3")
+        self.assertEqual(step.returncode, 0, step.stderr)
+
+    def test_a_step_may_run_several_jobs_in_turn(self) -> None:
+        step = self.ada(f"{SRUN} --nodes=3 sh -ec 'for n in a b c; do {RUN} --out out ./courier script $n:$n; done'")
+        self.assertEqual((step.returncode, texts_in(self.home / "out")), (0, {name: name for name in "abc"}))

@@ -5,7 +5,9 @@ set_target_properties(echo_job PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 foreach(suite Jobs Futures Losses Mail Package)
   troth_cluster_test(python_${suite} run_installed.py test_client.${suite}Test)
 endforeach()
-troth_cluster_test(python_exactness run_installed.py test_exactness)
+foreach(suite exactness settling)
+  troth_cluster_test(python_${suite} run_installed.py test_${suite})
+endforeach()
 
 add_executable(served_kernel served_kernel.cpp)
 target_link_libraries(served_kernel PRIVATE troth::hmatrix)

@@ -111,6 +111,13 @@ void down(const ClusterAddress& where) {
   try {
     left = stop_remote_keepers(where);
   } catch (const NotRunning& error) {
+    if (folders.empty() && !where.addresses.empty() &&
+        keeper::read_addresses(where.dir / keeper::peers_file).empty()) {
+      throw std::runtime_error(
+          fmt::format("no keeper listens at {}, and the cluster's others may still be running; give one of "
+                      "those as --connect",
+                      fmt::join(where.addresses, ", ")));
+    }
     if (folders.empty()) remark("troth: {}\n", error.what());
   } catch (const MayBeCopy&) {
     throw;

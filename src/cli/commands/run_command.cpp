@@ -68,7 +68,7 @@ Handover report(const RunOptions& options, Client& client, const Json& job, cons
   const bool is_whole = is_fetched && emitted.are_all_written() && (printed || !job_folder.empty());
   if (printed && written && undelivered.empty()) return {status, is_whole};
   point_to_result(job);
-  return {1, is_whole};
+  return {1, is_whole, true};
 }
 
 // A folder that the user named stays, and would otherwise resume the job when it is next used.
@@ -106,6 +106,7 @@ class OwnCluster {
         is_temporary_(options.cluster.dir.empty()) {
     ClusterOptions cluster = options.cluster;
     cluster.dir = lease_.dir();
+    cluster.settings.update(lease_.settings());
     if (!checkpoints.empty()) cluster.settings.update(checkpoints_.emplace(checkpoints).settings());
     if (is_remote(cluster)) {
       hosts_.emplace(cluster, is_temporary_ ? RemoteCluster::Life::temporary : RemoteCluster::Life::leased);
@@ -158,6 +159,7 @@ class OwnCluster {
   void let_go(const Json& job, const Handover& handover) {
     if (!handover.is_whole) return;
     if (checkpoints_) checkpoints_->note_ended(job.at("state"));
+    if (handover.points_to_copies) return;
     lease_.spare_only(result_paths(job));
     if (hosts_) hosts_->spare_only(result_paths(job));
     if (handover.status != 0) return;

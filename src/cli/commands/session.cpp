@@ -1,3 +1,6 @@
+#include <poll.h>
+#include <sys/socket.h>
+
 #include <iostream>
 
 #include "cli/commands/job_commands.hpp"
@@ -7,6 +10,7 @@
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
+#include "control/process.hpp"
 #include "control/unfinished_files.hpp"
 #include "folder/set_aside.hpp"
 
@@ -14,12 +18,24 @@ namespace troth::cli {
 
 namespace {
 
+// The processes that it has forked have its socket too, and may outlive it.
+void end_input_with_caller() {
+  ucred caller{};
+  socklen_t size = sizeof caller;
+  if (::getsockopt(STDIN_FILENO, SOL_SOCKET, SO_PEERCRED, &caller, &size) != 0) return;
+  keeper::in_background([exit = std::make_shared<keeper::Descriptor>(keeper::watch_exit(caller.pid))] {
+    pollfd ended{exit->get(), POLLIN, 0};
+    if (TEMP_FAILURE_RETRY(::poll(&ended, 1, -1)) == 1) ::shutdown(STDIN_FILENO, SHUT_RDWR);
+  });
+}
+
 // Serves the Python package: one line of JSON in, and one out. It keeps its connection, so that a request
 // costs no process and no handshake. A line with "attached" is followed by that many bytes.
 class ClientSession {
  public:
   void serve() {
     keeper::remove_unfinished_files_on_signals();
+    end_input_with_caller();
     for (std::string line; is_in_step_ && std::getline(std::cin, line);) {
       Json reply = reply_to(line);
       if (attachment_) reply["attached"] = attachment_->size();
@@ -85,6 +101,7 @@ class ClientSession {
       throw CLI::ValidationError("--hosts", "start such a cluster with troth up, and join it");
     const Lease& lease = lease_.emplace(dir, options.disk);
     options.dir = lease.dir();
+    options.settings.update(lease.settings());
     start_cluster(options, lease.leash());
     return options.dir;
   }
@@ -93,6 +110,8 @@ class ClientSession {
     CLI::App command;
     add_submit_options(command, options);
     parse(command, request.at("words"));
+    if (options.submission.reads_standard_input)
+      throw CLI::ValidationError("--stdin", "give stdin= in its place");
     for (const Json& input : request.at("inputs")) {
       const Json& name = input.at("name");
       options.submission.named_inputs.push_back(

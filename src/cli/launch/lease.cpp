@@ -15,6 +15,7 @@
 #include "cli/launch/local_cluster.hpp"
 #include "cli/paths.hpp"
 #include "cli/submission.hpp"
+#include "folder/leftovers.hpp"
 #include "launch/annex.hpp"
 
 namespace troth::cli {
@@ -61,14 +62,26 @@ bool is_held_by(const fs::path& keeper_folder, int leash) {
 // Its owner holds a lock on this file. Only this host's locks are sure to show on a shared file system.
 fs::path mark_of(const fs::path& dir) { return dir / ("lease-" + boost::asio::ip::host_name()); }
 
+// A copy that was never confirmed, or has been deleted, must still be known as such.
+void spare_with_notes(const fs::path& machine, const fs::path& copy, std::set<fs::path>& spared) {
+  spared.insert({copy, machine / keeper::deletions_file});
+  if (!keeper::is_provisional(machine, copy.filename())) return;
+  for (const fs::path& marks : keeper::read_folder(machine)) {
+    if (fs::exists(marks / copy.filename())) spared.insert(marks / copy.filename());
+  }
+}
+
 // The user may not have been given a result yet.
 void clear_abandoned(const fs::path& dir) {
   stop_keepers(keeper_folders(dir));
   std::set<fs::path> results;
   try {
     for (const fs::path& machine : keeper::read_folder(dir / "machines")) {
-      for (const fs::path& node : keeper::read_folder(machine / keeper::kept_folder))
-        std::ranges::copy_if(keeper::read_folder(node), std::inserter(results, results.end()), may_be_result);
+      for (const fs::path& node : keeper::read_folder(machine / keeper::kept_folder)) {
+        for (const fs::path& file : keeper::read_folder(node)) {
+          if (may_be_result(file)) spare_with_notes(machine, file, results);
+        }
+      }
     }
   } catch (const std::system_error&) {
     return;  // the next lease on this host looks again

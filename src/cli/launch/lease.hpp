@@ -23,6 +23,8 @@ class Lease {
 
   [[nodiscard]] const fs::path& dir() const { return dir_; }
   [[nodiscard]] int leash() const { return leash_.get(); }
+  // The fields of keeper::Config for the folder's keepers.
+  [[nodiscard]] Json settings() const { return {{"outlives_lease", sweeper_.get() < 0}}; }
 
   // Only these files stay when a temporary folder is removed. Until this is called, every result and emitted
   // file does.
@@ -55,8 +57,9 @@ class Lease {
 
 // How the report of an ended job went.
 struct Handover {
-  int status = 1;         // for the command to exit with
-  bool is_whole = false;  // the user has the result and every file, under whatever names
+  int status = 1;                 // for the command to exit with
+  bool is_whole = false;          // the user has the result and every file, under whatever names
+  bool points_to_copies = false;  // the user was told to get them with `troth result`
 };
 
 // Where an ended job's result is, on the machines that hold it.

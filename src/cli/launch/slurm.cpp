@@ -30,6 +30,7 @@ std::string nearest_switch() {
 }
 
 constexpr Duration meeting_limit = 120s;
+constexpr Duration revival_limit = 10s;  // for keepers that were all killed
 constexpr Duration stall_check_interval = 5s;
 // A few tasks are enough to watch, and a thousand would be a load on Slurm.
 constexpr std::uint32_t watchers = 3;
@@ -79,6 +80,20 @@ void discard_standard_input() {
   });
 }
 
+// A step's script may call `troth run` several times, and each call needs a meeting of its own. Only the
+// node's disk is left in between, so a task counts its calls there, in empty folders.
+std::string name_meeting(const SlurmStep& step, const fs::path& disk) {
+  const fs::path home = disk.empty() ? fs::temp_directory_path() : disk;
+  make_durable_folder(home);
+  for (unsigned call = 1;; ++call) {
+    std::string name = "troth-slurm-" + step.id + (call == 1 ? "" : fmt::format("-{}", call));
+    // A site's ids of jobs may start again, but hardly with the same port of srun's.
+    if (fs::create_directory(
+            home / fmt::format(".{}.{}.{}", name, slurm_variable("SLURM_SRUN_COMM_PORT"), step.task)))
+      return name;
+  }
+}
+
 // What the first task has decided.
 struct StepPlan {
   std::string job;
@@ -96,7 +111,7 @@ class Task {
       : step_(step),
         cluster_(cluster),
         out_(std::move(out)),
-        meeting_(fs::absolute(cluster.dir / ("troth-slurm-" + step.id)), step.task),
+        meeting_(fs::absolute(cluster.dir / name_meeting(step, cluster.disk)), step.task),
         lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
 
   int run(const JobOptions& job, const Reporter& report) {
@@ -146,23 +161,31 @@ class Task {
     meeting_.arrive({{"node", step_.node}, {"hint", hint}, {"probe", probe ? probe->path() : ""}});
     if (step_.task == 0) return found_cluster(job, hint, deadline);
     discard_standard_input();
-    plan_ = meeting_.await("plan", deadline);
+    plan_.nodes = {meeting_.await("met", deadline).get<std::string>()};
+    if (!await_first("plan")) throw_first_died();
+    plan_ = meeting_.await("plan", now() + meeting_limit);
     (void)start_machine(hint);
-    await_submission();
+    if (!await_first("job")) {
+      if (!was_accepted()) throw_first_died();
+      meeting_.post("job", plan_.job);
+    }
     submitted_ = true;
   }
 
-  // An upload may take any time, but the first task may also have died.
-  void await_submission() {
-    for (Instant next_look = now(); !meeting_.has("job"); meeting_.pause()) {
+  // Reading and uploading may take any time. Returns false if the first task has died without posting the
+  // note.
+  [[nodiscard]] bool await_first(const std::string& note) {
+    for (Instant next_look = now(); !meeting_.has(note); meeting_.pause()) {
       if (step_.task >= watchers || now() < next_look) continue;
       next_look = now() + stall_check_interval;
-      if (!is_lost(0, allocated_nodes()) || meeting_.has("job")) continue;
-      if (!was_accepted())
-        throw std::runtime_error(
-            fmt::format("the task on {} died before it had submitted the job", plan_.nodes.front()));
-      meeting_.post("job", plan_.job);
+      if (is_lost(0, allocated_nodes())) return meeting_.has(note);
     }
+    return true;
+  }
+
+  [[noreturn]] void throw_first_died() const {
+    throw std::runtime_error(
+        fmt::format("the task on {} died before it had submitted the job", plan_.nodes.front()));
   }
 
   [[nodiscard]] bool was_accepted() {
@@ -192,13 +215,14 @@ class Task {
       plan_.order.hints.push_back(note.at("hint"));
       shared = shared && fs::exists(note.at("probe").get<std::string>());
     }
+    meeting_.post("met", step_.node);
     plan_.order.hints.push_back(hint);
     require_settings_for_many(cluster_.settings);
     plan_.checkpoints = LastingCheckpoints::folder_for(job, shared ? checkpoint_root() : "",
                                                        cluster_.settings.contains("checkpoint_dir"));
     prepare_to_resume(job);
-    // What has come already goes with the job, which then outlives this task.
-    if (standard_input_kind() == InputKind::waiting) job.reads_standard_input = true;
+    // An input that has all come goes with the job, which then outlives this task.
+    if (standard_input_kind() == InputKind::whole) job.reads_standard_input = true;
     Parcel& parcel = parcel_.emplace(wrap(job));
     plan_.job = parcel.submission.id;
     plan_.limits = missing_memory_limit();
@@ -263,13 +287,12 @@ class Task {
     });
   }
 
-  static Json machines_of(Client& client) {
-    return client.try_call("status", {{"jobs", false}}, 5s).at("machines");
-  }
+  static Json status_of(Client& client) { return client.try_call("status", {{"jobs", false}}, 5s); }
 
   static Names keeper_addresses(Client& client) {
     Names addresses;
-    for (const Json& machine : machines_of(client)) addresses.push_back(machine.at("address"));
+    const Json status = status_of(client);
+    for (const Json& machine : status.at("machines")) addresses.push_back(machine.at("address"));
     return addresses;
   }
 
@@ -281,7 +304,11 @@ class Task {
     };
     for (bool waiting = !earlier.empty(); waiting;) {
       for (const Instant next = now() + 1s * step_.task; now() < next;) meeting_.pause();
-      waiting = std::ranges::any_of(machines_of(client), goes_first);
+      const Json status = status_of(client);
+      // To a node that is cut off, all the others seem down.
+      const bool is_sure =
+          !status.contains("again") && !status.contains("try_others") && status.value("problem", "").empty();
+      waiting = !is_sure || std::ranges::any_of(status.at("machines"), goes_first);
     }
   }
 
@@ -290,6 +317,7 @@ class Task {
     if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
     meeting_.leave_if_finished();
     Client client(meeting_.folder());
+    client.allow_to_start(revival_limit);
     await_turn(client);
     // The others may deliver the result while this node is paused or cut off.
     const auto check = [this] { meeting_.leave_if_finished(); };
@@ -313,10 +341,10 @@ class Task {
     output_.reset();
     if (step_.task != 0) missing_first_ = {plan_.nodes.front(), plan_.order.join.front()};
     const Handover handover = report(client, job, plan_.job_folder, *emitted);
-    meeting_.finish(handover.is_whole ? Json{{"state", job.at("state")},
-                                             {"delivered", handover.status == 0},
-                                             {"copies", result_paths(job)}}
-                                      : Json::object());
+    Json outcome{{"delivered", handover.status == 0}};
+    if (handover.is_whole) outcome["state"] = job.at("state");
+    if (!handover.points_to_copies) outcome["copies"] = result_paths(job);
+    meeting_.finish(outcome);
     return handover.status;
   }
 

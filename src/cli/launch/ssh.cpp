@@ -79,6 +79,7 @@ SshSession::SshSession(HostEntry host, const SshOptions& options, SshSessions& g
   Names arguments{"ssh",
                   "-T",
                   "-oBatchMode=yes",
+                  "-oControlMaster=no",  // or others' sessions could come to depend on this process
                   "-oConnectTimeout=20",
                   "-oServerAliveInterval=20",
                   "-oServerAliveCountMax=50"};

@@ -6,6 +6,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include "cli/launch/slurm_allocation.hpp"
+
 namespace troth::cli {
 
 InputKind standard_input_kind() {
@@ -30,8 +32,8 @@ InputKind standard_input_kind() {
   // A socket that has ended is readable too.
   if (char byte = 0; S_ISSOCK(input.st_mode) && ::recv(STDIN_FILENO, &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 0)
     return InputKind::empty;
-  if ((state.revents & POLLIN) != 0) return InputKind::waiting;
-  return (state.revents & POLLHUP) != 0 ? InputKind::empty : InputKind::open;
+  if ((state.revents & POLLHUP) == 0) return InputKind::open;
+  return (state.revents & POLLIN) != 0 ? InputKind::whole : InputKind::empty;
 }
 
 void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience) {
@@ -75,6 +77,10 @@ void add_standard_input(Parcel& parcel) {
   parcel.files[copy.blob().hash] = copy.path();
   parcel.submission.inputs[launch::standard_input] = copy.blob();
   parcel.submission.lacks_standard_input = false;
+  // srun makes a pipe of a file, which can then be known only by its bytes, as one that has moved is.
+  if (!slurm_variable("SLURM_STEP_ID").empty() &&
+      keeper::origin_of(parcel.submission, launch::standard_input).empty())
+    keeper::note_origin(parcel.submission, launch::standard_input, "/dev/null");
 }
 
 Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first) {

@@ -7,9 +7,9 @@ namespace troth::cli {
 
 enum class InputKind {
   empty,
-  file,     // it can be copied without consuming it
-  waiting,  // a pipe with bytes in it
-  open,     // a terminal, or a pipe that may never end
+  file,   // it can be copied without consuming it
+  whole,  // a pipe that holds all that will ever come
+  open,   // a terminal, or a pipe that may never end
 };
 
 [[nodiscard]] InputKind standard_input_kind();

@@ -1,0 +1,121 @@
+"""Every future is settled and every cluster ends, whatever callbacks, finalisers and forks do."""
+
+import concurrent.futures as futures
+import gc
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from types import FrameType
+
+from harness import PATIENCE_SECONDS, eventually
+from test_client import ECHO, ClientTest
+from test_exactness import COURIER
+
+import troth
+
+FORKS_AND_DIES = """
+import os, sys, time, troth
+troth.Cluster(sys.argv[1], workers=1)
+if os.fork() == 0:
+    time.sleep(1000)
+os.kill(os.getpid(), 9)
+"""
+
+
+class SettlingTest(ClientTest):
+    def waiters(self, count: int) -> list[troth.Job]:
+        cluster = self.cluster()
+        return [cluster.submit(COURIER, "script", "go") for _ in range(count)]
+
+    def assert_settled(self, jobs: list[troth.Job]) -> None:
+        self.assertEqual(futures.wait(jobs, PATIENCE_SECONDS).not_done, set())
+
+    def test_a_callback_that_exits_stops_nothing_else(self) -> None:
+        first, second = self.waiters(2)
+        first.add_done_callback(sys.exit)
+        first.add_done_callback(lambda _: second.send("go", b""))
+        with self.assertLogs("concurrent.futures"):
+            first.send("go", b"")
+            self.assert_settled([first, second])
+
+    def test_callbacks_may_cancel_a_chain_of_any_length(self) -> None:
+        jobs = self.waiters(40)
+        for job, following in zip(jobs, jobs[1:]):
+            job.add_done_callback(lambda _, cancel=following.cancel: cancel())
+        self.addCleanup(sys.setrecursionlimit, sys.getrecursionlimit())
+        sys.setrecursionlimit(120)
+        jobs[0].cancel()
+        self.assert_settled(jobs)
+
+    def test_a_finaliser_may_use_a_job_from_within_any_of_its_calls(self) -> None:
+        (job,) = self.waiters(1)
+        interrupted = []
+
+        def collect(frame: FrameType, event: str, _: object) -> Callable[..., object]:
+            """As the collector may, before each line of the package."""
+            if event == "line" and frame.f_globals["__name__"].startswith("troth."):
+                interrupted.append(job.resume())
+            return collect
+
+        def use() -> None:
+            sys.settrace(collect)
+            job.resume()
+
+        thread = threading.Thread(target=use, daemon=True)
+        thread.start()
+        thread.join(PATIENCE_SECONDS)
+        self.assertFalse(thread.is_alive())
+        self.assertGreater(len(interrupted), 20)
+        self.assertTrue(job.cancel())
+
+    def test_a_timeout_needs_no_answer(self) -> None:
+        (job,) = self.waiters(1)
+        keeper = self.machine("m0")["keeper_pid"]
+        self.addCleanup(os.kill, keeper, signal.SIGCONT)
+        os.kill(keeper, signal.SIGSTOP)
+        self.assertRaisesRegex(futures.TimeoutError, "has not answered", job.read, "x", timeout=0.1)
+
+    def test_every_job_of_a_map_gets_inputs_that_can_be_listed_only_once(self) -> None:
+        pathlib.Path("a.csv").write_text("1")
+        results = self.cluster().map([COURIER, "script"], ["a.csv:2"] * 2, inputs=pathlib.Path().glob("*.csv"))
+        for result in results:
+            self.assertRaisesRegex(troth.Refused, "is an input", result.save, ".")
+
+    def test_a_job_cannot_have_the_sessions_standard_input(self) -> None:
+        self.assertRaises(troth.UsageError, self.cluster().submit, ECHO, "stdin", options=["--stdin"])
+
+
+class EndingTest(ClientTest):
+    def test_a_forked_child_keeps_no_cluster_running(self) -> None:
+        self.assertEqual(subprocess.call([sys.executable, "-c", FORKS_AND_DIES, self.dir]), -signal.SIGKILL)
+        eventually("it has stopped", lambda: "is not running" in self.attempt("status", "--dir", self.dir)[2])
+
+    def test_a_temporary_cluster_lasts_as_long_as_anything_refers_to_it(self) -> None:
+        result = troth.Cluster(workers=1).submit(COURIER, "script", "x:1").result()
+        gc.collect()
+        self.assertEqual(result.read("x"), b"1")
+        del result
+        eventually("it has gone", lambda: (gc.collect(), not self.processes() and not os.listdir("tmp"))[1])
+
+    def test_a_copy_that_was_never_confirmed_stays_so(self) -> None:
+        with troth.Cluster(workers=1) as cluster:
+            result = cluster.submit(COURIER, "script", "x:1").result()
+            self.dir = cluster.dir
+            self.kill_machines("m0")
+            marks = cluster.dir / "machines/m0/provisional-results"
+            marks.mkdir(exist_ok=True)
+            for copy in result.report["result_copies"]:
+                (marks / pathlib.Path(copy["path"]).name).touch()
+        self.assertRaises(troth.Error, result.read, "x")
+
+    def test_a_named_cluster_keeps_the_checkpoints_outside_its_folder(self) -> None:
+        cluster = troth.Cluster(self.dir, workers=1, options=["--checkpoint-dir", "fast"])
+        job = cluster.submit(COURIER, "script", "x=1", "go", id="long")
+        job.read("x")
+        job.hold()
+        cluster.shutdown(wait=False)
+        self.assertTrue(list(self.scratch.glob("fast/*/long/parts/*")))
