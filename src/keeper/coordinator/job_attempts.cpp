@@ -316,7 +316,7 @@ bool Job::check_identities() {
   }
   if (!stranger.empty()) {
     if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0 &&
-        count_letters(true) == 0) {
+        (count_letters(true) == 0 || record_.start_seconds < 0)) {
       if (const std::string code = code_that_differs(identities.front(), identity); !code.empty()) {
         end("failed", launch::changed_code_error(code));
         return false;
