@@ -77,7 +77,7 @@ task<Word> step_tiles(Arguments /*unused*/) {
   co_return sum + co_await rest_past_the_loss();
 }
 
-// tests/open runs this and the next.
+// tests/open runs this.
 TEST(Replay, DISABLED_TakesNoMemoryForEachAwaitOfSharedBuffers) {
   EXPECT_LE(restore<step_tiles>(1500)[Probe::peak_heap_bytes], 6 * mebibyte) << "it grew with the awaits";
 }
@@ -97,7 +97,7 @@ future<Word> pin_on_every_node(const Arguments& /*unused*/) {
   return spawn<add_up>(moved);
 }
 
-TEST(Replay, DISABLED_APinnedTaskWithNoPlaceKeepsItsNode) {
+TEST(Replay, APinnedTaskWithNoPlaceKeepsItsNode) {
   restore<pin_on_every_node>(0, {.domains = 2, .shape = {3, 1}});
 }
 

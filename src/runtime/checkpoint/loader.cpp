@@ -262,8 +262,10 @@ void Loader::rebuild() {
     if (record.kind == RecordKind::coroutine) return;
     if (record.kind != RecordKind::task) return rebuild_value(worker, resolver, record, *file.part);
     const auto spec = record.in.get<TaskSpec>();
+    const std::uint32_t node = spec.is_pinned_to_spawner() ? record.in.get<std::uint32_t>() : any_node;
     Task& task = worker.new_task(spec, read_saved(worker, record.in, resolver));
     task.result = &resolver.cell(record.addresses.front());
+    task.node = node;
     task.saved = record.saved;
     file.tasks.push_back(&task);
   });

@@ -55,6 +55,8 @@ struct TaskSpec {
 
   [[nodiscard]] bool has_given_priority() const { return priority != 0 && rank_bits == 0; }
   [[nodiscard]] bool shows_priorities() const { return has_given_priority() || (flags & unranked) != 0; }
+  // Only its record then says which node it belongs to.
+  [[nodiscard]] bool is_pinned_to_spawner() const { return (flags & (pinned | routed)) == pinned; }
   [[nodiscard]] bool keeps_worker() const { return (flags & roams) == 0; }
   [[nodiscard]] Duty duty() const { return static_cast<Duty>((flags & duties) / first_duty); }
   [[nodiscard]] TaskSpec on_duty(Duty duty) const {

@@ -85,7 +85,9 @@ void Dataflow::route(Task& task) const {
     const bool any_will_do = task.spec.place.by >= place::rule::machine;
     if (any_will_do && (task.spec.flags & TaskSpec::pinned) == 0) start.node = any_node;
   } else if ((task.spec.flags & TaskSpec::pinned) != 0) {
-    start.node = domain().scheduler.node_of(thread_number_);
+    // One that has been restored has its node already.
+    start.node = task.node != any_node ? task.node % domain().attempt.topology.shape(domain().index).nodes
+                                       : domain().scheduler.node_of(thread_number_);
   }
   task.start_domain = static_cast<std::uint16_t>(start.domain);
   task.node = start.node;

@@ -68,6 +68,7 @@ bool write_task_record(ThreadContext& context, ByteWriter& out, Task& task) {
                task.result->address, task);
   out.put(task.spec);
   if (task.coroutine == nullptr) {
+    if (task.spec.is_pinned_to_spawner()) out.put(task.node);
     write_saved(context, out, *task.arguments);
     return true;
   }
