@@ -10,6 +10,7 @@ struct troth::detail::Listing {
   Slice slice;
   Listing* next_in_bucket;
   Listing* next_of_block;  // it never changes, so whoever holds the block may follow it
+  bool is_in_table = true;
 };
 
 namespace troth::runtime {
@@ -230,7 +231,7 @@ void SharedBuffers::list_made(Parcel& parcel) {
   if (!may_have_names(parcel)) return;
   for (const Slice& slice : parcel.buffers()) {
     if (slice.size < least_named_bytes || slice.size != slice.owner->size) continue;
-    // What it was given has a name. One that is being adopted is named before it is unlisted.
+    // What it was given has a name.
     if (slice.owner->listed.load() != nullptr || slice.owner->serial.load() != 0) continue;
     const XXH128_hash_t hash = XXH3_128bits(slice.data, slice.size);
     table_.made_widths.fetch_or(std::uint64_t{1} << std::bit_width(slice.size));
@@ -251,7 +252,8 @@ Block* SharedBuffers::adopt_made(const XXH128_hash_t& hash, std::size_t bytes, c
   Block& block = *made->slice.owner;
   block.space = static_cast<Space>(name.space);
   block.serial.store(name.serial);
-  remove(block);
+  // It stays listed, or its maker could see the count of before and the listing of after, and overwrite it.
+  leave_table(block);
   return &block;
 }
 
@@ -267,14 +269,22 @@ void SharedBuffers::make_exclusive(Block& block) {
   if (block.references.load(std::memory_order_acquire) == 1) remove(block);
 }
 
-void SharedBuffers::remove(Block& block) {
-  for (Listing* listing = block.listed.exchange(nullptr); listing != nullptr; --table_.count) {
+void SharedBuffers::leave_table(Block& block) {
+  for (Listing* listing = block.listed.load(); listing != nullptr; listing = listing->next_of_block) {
+    if (!std::exchange(listing->is_in_table, false)) continue;
     Listing** link = &bucket(listing->name);
     while (*link != listing) link = &(*link)->next_in_bucket;
     *link = listing->next_in_bucket;
-    context_.deallocate(std::exchange(listing, listing->next_of_block), sizeof(Listing));
+    --table_.count;
   }
   if (table_.count == 0) table_.buckets.free(context_);
+}
+
+// Requires: nobody else holds it.
+void SharedBuffers::remove(Block& block) {
+  leave_table(block);
+  for (Listing* listing = block.listed.exchange(nullptr); listing != nullptr;)
+    context_.deallocate(std::exchange(listing, listing->next_of_block), sizeof(Listing));
 }
 
 std::size_t SharedBuffers::bytes_sent_before(Parcel& parcel, DomainIndex to) const {

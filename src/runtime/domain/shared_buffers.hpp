@@ -119,6 +119,7 @@ class SharedBuffers {
   void add(const BufferName& name, const Slice& slice);
   // A number that no block of these contents has, and that is 0 or follows one that some block has.
   [[nodiscard]] std::uint64_t next_number(const XXH128_hash_t& hash) const;
+  void leave_table(Block& block);
   void remove(Block& block);
 
   ThreadContext& context_;

@@ -1,0 +1,1 @@
+troth_test(adoption_test SOURCES adoption_test.cpp LIBRARIES troth::troth troth_memory)
