@@ -197,9 +197,16 @@ SavedPart Saver::write(Manifest manifest, const std::atomic<bool>& cancelled) {
     disk.link(own_name, file.name);
     host_.saved_file(scan_.epoch, file.name, file.bytes);
   };
-  for (const Spill* const spill : new_spills_)
-    take(Spills(context).file_name(spill->number), archive_.files.at(spill->saved_file));
-  for (const auto& [number, file] : scan_.adopted) take(Stubs(context).file_name(number), file.data);
+  // These have lain on the disk, and each copy would get any damage that they have had there.
+  for (const Spill* const spill : new_spills_) {
+    const std::string name = Spills(context).file_name(spill->number);
+    check_records(disk, {name, spill->seed, spill->bytes, spill->records});
+    take(name, archive_.files.at(spill->saved_file));
+  }
+  for (const auto& [number, file] : scan_.adopted) {
+    BlockStore(context).check(*file.source);
+    take(Stubs(context).file_name(number), file.data);
+  }
   std::atomic<std::size_t> next{0};
   const std::size_t pieces = std::min<std::size_t>(new_files_.size(), new_bytes() / bytes_each_writer);
   on_threads(threads_for(pieces), [&](std::size_t /*thread*/) {

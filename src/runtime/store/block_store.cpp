@@ -70,24 +70,12 @@ std::size_t BlockStore::batch_bytes() const {
   return std::min(domain_.budget.limit() / batches_in_budget, most_batch_bytes);
 }
 
-// `use` gets the reader at the block's first byte, and ends the record.
-void BlockStore::with_record(Block& stub, const std::function<void(RecordReader&)>& use) {
-  std::unique_lock hold(store_.lock);
-  StoreFile& file = *Stored::of(stub).file;
-  const BlockPlace place = Stored::of(stub).place;
-  ++file.users;
-  hold.unlock();
+void BlockStore::noting_damage(const StoreFile& file, const std::function<void(const RecordFile&)>& read) {
   const RecordFile records{stubs_.file_name(file.number), file.seed, file.bytes};
   try {
-    blaming(file.is_inherited ? file.saved_name.data() : records.name, [&] {
-      RecordReader in(*domain_.attempt.disk, records, {place.offset, place.index});
-      in.expect(block_head_bytes + stub.size);
-      begin_block_record(in, context_.name_of(stub));
-      if (in.left() != stub.size) throw Malformed("a block's size is damaged");
-      use(in);
-    });
+    blaming(file.is_inherited ? file.saved_name.data() : records.name, [&] { read(records); });
   } catch (const DamagedFile& damage) {
-    hold.lock();
+    std::unique_lock hold(store_.lock);
     if (StoreDamage& first = store_.damage; !store_.is_damaged.load()) {
       if (file.is_inherited) first.inherited_file = file.saved_name;
       std::string_view(damage.what()).copy(first.why.data(), first.why.size() - 1);
@@ -96,10 +84,37 @@ void BlockStore::with_record(Block& stub, const std::function<void(RecordReader&
     }
     hold.unlock();
     domain_.signals.wake_agent();
+    throw;
+  }
+}
+
+// `use` gets the reader at the block's first byte, and ends the record.
+void BlockStore::with_record(Block& stub, const std::function<void(RecordReader&)>& use) {
+  std::unique_lock hold(store_.lock);
+  StoreFile& file = *Stored::of(stub).file;
+  const BlockPlace place = Stored::of(stub).place;
+  ++file.users;
+  hold.unlock();
+  try {
+    noting_damage(file, [&](const RecordFile& records) {
+      RecordReader in(*domain_.attempt.disk, records, {place.offset, place.index});
+      in.expect(block_head_bytes + stub.size);
+      begin_block_record(in, context_.name_of(stub));
+      if (in.left() != stub.size) throw Malformed("a block's size is damaged");
+      use(in);
+    });
+  } catch (const DamagedFile&) {
     stubs_.stop_using(file);
     throw;
   }
   stubs_.stop_using(file);
+}
+
+void BlockStore::check(const StoreFile& file) {
+  noting_damage(file, [&](RecordFile records) {
+    records.records = file.records;
+    check_records(*domain_.attempt.disk, records);
+  });
 }
 
 Block& BlockStore::read(Block& stub) {

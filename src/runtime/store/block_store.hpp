@@ -49,7 +49,11 @@ class BlockStore {
   // About the most that goes into one file.
   [[nodiscard]] std::size_t batch_bytes() const;
 
+  // Reads all of a file that is in use. If it is damaged, this throws and the attempt ends.
+  void check(const StoreFile& file);
+
  private:
+  void noting_damage(const StoreFile& file, const std::function<void(const RecordFile&)>& read);
   void with_record(Block& stub, const std::function<void(RecordReader&)>& use);
   bool find_saved(Block& block);
   bool write_file(std::span<Block* const> blocks, std::uint64_t freed_bytes);

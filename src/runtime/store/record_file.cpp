@@ -163,4 +163,12 @@ void RecordReader::skip() {
   if (count > buffered && count >= 2 * first_buffer_bytes) buffer_.clear();
 }
 
+void check_records(Disk& disk, const RecordFile& file) {
+  RecordReader in(disk, file);
+  for (std::uint32_t left = file.records; left != 0; --left) {
+    in.begin();
+    in.end();
+  }
+}
+
 }  // namespace troth::runtime

@@ -96,4 +96,7 @@ class RecordReader {
   XXH3_state_t checksum_{};
 };
 
+// Reads every record, and throws as a RecordReader does.
+void check_records(Disk& disk, const RecordFile& file);
+
 }  // namespace troth::runtime
