@@ -131,6 +131,55 @@ TEST(Dropping, WhatATaskSpawnsGoesWithIt) { run_under_faults(20, giving<trials<t
 TEST(Dropping, ACoroutineIsDestroyedAndSeesNoError) { run_under_faults(20, giving<trials<retries, 5>>(2)); }
 TEST(Dropping, AnInnerScopeGoesWithTheOuter) { run_under_faults(20, giving<trials<nested, 5>>(2)); }
 
+future<Word> converge(Word word, Word step) {
+  spend(50us);
+  if (word < 3 && step == 100) return ready(word + 1);
+  return spawn<converge>(droppable, word, step + 1);
+}
+future<Word> nested_steps(Word word) { return converge(word, 0); }
+
+TEST(Dropping, StepsThatAreDroppableThemselvesDoNotOutrunTheDrop) {
+  run_seeds(4, {.domains = 1, .shape = {1, 4}}, giving<trials<nested_steps, 5>>(2));
+  run_under_faults(4, giving<trials<nested_steps, 5>>(2));
+}
+
+task<Word> awaits_it(future<Word> endless) { co_return co_await endless; }
+future<Word> has_a_child_read_it(future<Word> endless) { return spawn<unchanged>(std::move(endless)); }
+future<Word> returns_it(future<Word> endless) { return endless; }
+
+template <auto Reader>
+task<Word> drop_a_waiting_reader(Arguments /*unused*/) {
+  const future<Word> reader = spawn<Reader>(droppable, spawn<tail_calls>(droppable, Word{9}));
+  co_return co_await wander(0, 0);
+}
+
+TEST(Dropping, ADroppedTaskLetsGoOfWhatItWaitsFor) {
+  for (const Program& program :
+       {giving<drop_a_waiting_reader<awaits_it>>(1), giving<drop_a_waiting_reader<has_a_child_read_it>>(1),
+        giving<drop_a_waiting_reader<returns_it>>(1)}) {
+    run_seeds(8, unruly(1), program);
+    run_seeds(8, often_restored(1), program);
+  }
+}
+
+task<Word> read_only_the_first(future<Word> first, future<Word> /*second*/) { co_return co_await first; }
+
+future<Word> hold_unread_elsewhere(const Arguments& /*unused*/) {
+  return spawn<read_only_the_first>(pinned_to(1), wander(0, 0), spawn<tail_calls>(droppable, Word{9}));
+}
+
+TEST(Dropping, AFutureThatACoroutineElsewhereNeverAwaitsIsNotRead) {
+  run_under_faults(8, giving<hold_unread_elsewhere>(1));
+}
+
+future<Word> offers_a_stage(Word word) { return spawn<tail_calls>({.may_group = stage::first}, word); }
+
+TEST(Dropping, AStageThatALibraryOffersGoesWithItsCaller) {
+  Settings settings = unruly(3);
+  settings.groups = true;
+  run_seeds(4, settings, giving<trials<offers_a_stage, 5>>(2));
+}
+
 Word unread_chain(const Arguments& /*unused*/) {
   future<Word> link = ready<Word>(0);
   for (int count = 0; count < 40; ++count) link = spawn<long_step>(droppable, link);

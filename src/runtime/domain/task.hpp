@@ -150,6 +150,11 @@ struct alignas(64) Task {
     const std::span<Handle> handles = arguments->handles();
     return std::ranges::find(handles.rbegin(), handles.rend(), Role::scope, &Handle::role)->cell;
   }
+  // Whether it has yet to repeat what it had done before a restore.
+  [[nodiscard]] bool has_begun() const {
+    const History::Store* const store = coroutine != nullptr ? coroutine->history.store : nullptr;
+    return (spec.flags & TaskSpec::begun) != 0 || (store != nullptr && store->begun != nullptr);
+  }
   // A scope that is kept gets an empty value.
   [[nodiscard]] bool is_in_dropped_scope() const {
     const Cell* const own = scope();

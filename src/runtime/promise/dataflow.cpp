@@ -118,7 +118,10 @@ void Dataflow::note_shipped(Peer to, Parcel& parcel) {
 void Dataflow::enrol(Task& task) {
   if ((task.spec.flags & TaskSpec::leaving) != 0) return;
   follow_scope(task);
-  if ((task.spec.flags & TaskSpec::watched) == 0) return;
+  if ((task.spec.flags & TaskSpec::watched) != 0) watch(task);
+}
+
+void Dataflow::watch(Task& task) {
   if (!domain().has_watched.load(relaxed)) domain().has_watched.store(true, relaxed);
   domain().watched.lock(*this, task.spec.name)->insert(&task);
 }
@@ -164,6 +167,12 @@ void Dataflow::wait_on_own_worker(Task& task, Waiter& waiter) {
 }
 
 void Dataflow::wait(Task& task, std::span<Waiter> waiters) {
+  // Its worker ends the watch.
+  if ((task.spec.flags & TaskSpec::scoped) != 0 && task.coroutine != nullptr && !task.pins_on_wake)
+      [[unlikely]] {
+    follow_scope(task);
+    watch(task);
+  }
   // A trace needs the time at which each task became ready.
   if (task.only_worker() == thread_number_ && thread_number_ < UINT16_MAX && task.spec.priority == 0 &&
       !task.pins_on_wake && !domain().attempt.write_trace)

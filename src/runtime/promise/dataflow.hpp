@@ -61,6 +61,7 @@ class Dataflow : public ThreadContext {
   static void take_handles(Task& task);
   // Has this domain told if the task's scope is dropped.
   void follow_scope(const Task& task);
+  [[gnu::noinline]] void stop_watching(Task& task);
   [[nodiscard]] std::uint32_t thread_number() const { return thread_number_; }
   std::uint32_t next_turn() { return ++turn_; }
   // While this is on, the most urgent of the tasks that become ready is kept from the queues, as the
@@ -71,7 +72,7 @@ class Dataflow : public ThreadContext {
 
  private:
   [[gnu::noinline]] void enrol(Task& task);
-  [[gnu::noinline]] void stop_watching(Task& task);
+  [[gnu::noinline]] void watch(Task& task);
   [[gnu::noinline]] void submit_away(Task& task, Epoch epoch);
   [[gnu::noinline]] void set_away(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority);
   [[gnu::noinline]] void publish(Cell& cell, Parcel* value);

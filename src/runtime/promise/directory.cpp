@@ -212,8 +212,10 @@ bool Directory::subscribe(Link& link, Role role, Peer to) {
     subscribe_at_proxy(link, subscribing_->priority);
     return true;
   }
+  // Only the value ends a subscription, so a wrong guess would keep a table, or work that could be dropped.
   const bool will_be_read =
-      role == Role::input || (role == Role::future && task_kinds()[subscribing_->kind].coroutine);
+      role == Role::input || (role == Role::future && task_kinds()[subscribing_->kind].coroutine &&
+                              !domain_.has_watched.load(relaxed));
   // Only then is it this thread that lets it be published.
   const std::vector<Cell*>& offered = context_.outlet().newly_shared;
   if (!will_be_read || offered.empty() || offered.back() != &cell) return false;

@@ -1,5 +1,6 @@
 #include "runtime/task/dropping.hpp"
 
+#include "runtime/domain/names.hpp"
 #include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
@@ -15,11 +16,20 @@ constexpr std::size_t most_swept_at_once = 2048;
 // an input unset, which does no harm since it is dropped before it reads any.
 bool stop_waiting(Task& task) {
   std::uint32_t removed = 0;
-  const std::span<Waiter> waiters = task.waiters();
+  const std::span<Waiter> waiters = task.awaited();
   for (auto waiter = waiters.rbegin(); waiter != waiters.rend(); ++waiter)
     removed += waiter->cell->remove_waiter(*waiter) ? 1 : 0;
   return removed != 0 && task.missing.fetch_sub(removed, std::memory_order_acq_rel) == removed;
 }
+
+bool take_if_unneeded(Task& task, bool closes_tables) {
+  const Duty duty = task.spec.duty();
+  const bool is_unneeded = task.is_in_dropped_scope() || (duty != Duty::none && has_no_reader(task)) ||
+                           (duty == Duty::table && closes_tables);
+  return is_unneeded && !task.has_begun() && stop_waiting(task);
+}
+
+bool is_inner_gate(const Task* task) { return task->spec.duty() == Duty::gate && task->scope() != nullptr; }
 
 }  // namespace
 
@@ -97,19 +107,63 @@ void Sweeper::sweep(std::size_t most, bool closes_tables) {
   std::size_t seen = 0;
   const auto take = [&](Task* task) {
     ++seen;
-    const Duty duty = task->spec.duty();
-    const bool is_unneeded = task->is_in_dropped_scope() || (duty != Duty::none && has_no_reader(*task)) ||
-                             (duty == Duty::table && closes_tables);
-    if (!is_unneeded || (task->spec.flags & TaskSpec::begun) != 0 || !stop_waiting(*task)) return false;
+    if (!take_if_unneeded(*task, closes_tables)) return false;
     unneeded.push_back(task);
     return true;
   };
   for (std::size_t left = WatchedTasks::shard_count; left != 0 && seen < most; --left)
     erase_if(*domain_.watched.lock(flow_, next_shard_++), take);
   // The set's order depends on addresses.
-  std::ranges::sort(unneeded, {}, [](const Task* task) { return task->result->address.slot; });
-  dropped_ += unneeded.size();
-  for (Task* const task : unneeded) drop_task(flow_, *task, domain_.cut.epoch.load());
+  std::ranges::sort(unneeded, {}, [](const Task* task) { return hash_of(task->result->address); });
+  has_dropped_inner_gate_ |= std::ranges::any_of(unneeded, is_inner_gate);
+  for (Task* const task : unneeded) drop(*task);
+  // Following looks at all, so it takes its turn with the sweeps.
+  seen_by_following_ -= std::min(seen_by_following_, most);
+  while (seen_by_following_ < most_swept_at_once && std::exchange(has_dropped_inner_gate_, false))
+    follow_inner_gates();
+}
+
+// Work that makes a new scope at each step would outrun a drop that took one level at each sweep.
+void Sweeper::follow_inner_gates() {
+  struct Gate {
+    const Cell* outer;
+    std::uint64_t order;
+    std::uint64_t name;
+    Task* task;
+  };
+  std::vector<Gate> gates;
+  std::vector<Gate> unneeded;
+  for (std::size_t shard = 0; shard < WatchedTasks::shard_count; ++shard) {
+    const WatchedTasks::Locked tasks = domain_.watched.lock(flow_, shard);
+    seen_by_following_ += 1 + tasks->size();
+    for (Task* const task : *tasks) {
+      if (!is_inner_gate(task)) continue;
+      (task->is_in_dropped_scope() ? unneeded : gates)
+          .push_back({task->scope(), hash_of(task->result->address), task->spec.name, task});
+    }
+  }
+  std::ranges::sort(gates, {}, [](const Gate& gate) { return std::pair(gate.outer, gate.order); });
+  std::ranges::sort(unneeded, {}, &Gate::order);
+  while (!unneeded.empty()) {
+    const Gate gate = unneeded.back();
+    unneeded.pop_back();
+    {
+      const WatchedTasks::Locked tasks = domain_.watched.lock(flow_, gate.name);
+      if (!tasks->contains(gate.task) || !is_inner_gate(gate.task) || !take_if_unneeded(*gate.task, false))
+        continue;
+      tasks->erase(gate.task);
+    }
+    std::ranges::copy(std::ranges::equal_range(gates, &guarded_scope(*gate.task), {}, &Gate::outer),
+                      std::back_inserter(unneeded));
+    drop(*gate.task);
+    has_dropped_inner_gate_ = true;
+  }
+}
+
+// Only its own worker may destroy a coroutine.
+void Sweeper::drop(Task& task) {
+  ++dropped_;
+  task.coroutine != nullptr ? flow_.make_ready(task) : drop_task(flow_, task, domain_.cut.epoch.load());
 }
 
 }  // namespace troth::runtime

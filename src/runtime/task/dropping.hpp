@@ -38,7 +38,7 @@ bool is_dropped_value(const Parcel& value);
 // Requires: the task has not begun, is in no queue or list, and the domain has reached `epoch`.
 void drop_task(Dataflow& flow, Task& task, Epoch epoch);
 
-// For the housekeeper. It drops the gates that nobody reads, and their tasks if those are waiting for inputs.
+// For the housekeeper. It drops the gates that nobody reads, and their tasks if those are waiting.
 class Sweeper {
  public:
   explicit Sweeper(Dataflow& flow) : flow_(flow), domain_(flow.domain()) {}
@@ -53,11 +53,15 @@ class Sweeper {
  private:
   [[nodiscard]] bool may_drop() const;
   void sweep(std::size_t most, bool closes_tables);
+  void follow_inner_gates();
+  void drop(Task& task);
 
   Dataflow& flow_;
   Domain& domain_;
   std::size_t next_shard_ = 0;
   std::size_t dropped_ = 0;
+  bool has_dropped_inner_gate_ = false;
+  std::size_t seen_by_following_ = 0;
 };
 
 }  // namespace troth::runtime

@@ -194,23 +194,29 @@ Cell* Worker::make_unusual_child(std::uint32_t kind, Parcel& arguments, const hi
 
 // Others may need a table's task, and a group leaves with nothing unset, so neither is in any scope.
 Task& Worker::allocate_unusual(TaskSpec spec, Parcel& arguments, const hints& wishes) {
-  const auto has = [&](Role role) {
-    return std::ranges::count(arguments.handles(), role, &Handle::role) != 0;
-  };
+  const std::span<Handle> handles = arguments.handles();
   spec.flags |= wishes.droppable ? TaskSpec::unsure : task_->spec.flags & TaskSpec::unsure;
+  // A library's offer of a group must not keep work that its caller may drop.
+  if ((spec.flags & (TaskSpec::leads | TaskSpec::follows)) != 0 &&
+      (wishes.droppable || task_->scope() != nullptr))
+    spec.flags &= ~(TaskSpec::group | TaskSpec::leads | TaskSpec::follows);
   Cell* scope = nullptr;
   if (wishes.manner == detail::Manner::ask) {
-    for (Handle& handle : arguments.handles()) {
+    for (Handle& handle : handles) {
       if (handle.role == Role::input) handle.role = Role::later_input;
     }
   } else if (!is_withheld(domain(), spec)) {
-    const bool has_own = wishes.droppable && !has(Role::promise);
+    const bool has_own = wishes.droppable && std::ranges::count(handles, Role::promise, &Handle::role) == 0 &&
+                         !was_dropped_in_epoch(*task_);
     scope = has_own ? &new_cell(domain().index, 1) : task_->scope();  // that reference is for the gate
-    if (has_own && has(Role::input)) spec.flags |= TaskSpec::watched;
   }
   if (scope == nullptr) return allocate_task(spec, arguments);
   retain(*scope);
   spec.flags |= TaskSpec::scoped;
+  const auto is_awaited = [](const Handle& handle) {
+    return handle.role == Role::input && !handle.cell->is_set();
+  };
+  if (std::ranges::any_of(handles, is_awaited)) spec.flags |= TaskSpec::watched;
   return allocate_task(spec, with_scope(*this, arguments, *scope));
 }
 
@@ -394,6 +400,8 @@ void Worker::return_exception(const std::exception_ptr& thrown, const TaskSpec& 
   if (const char* const misuse = domain().attempt.misuse_of_input()) message = misuse;
   returned_value_ = new_failure(message);
   meter_.stamp(*returned_value_);
+  // The tasks of a table have one name if their keys differ only in futures, but their errors are not one.
+  if ((task_->spec.flags & TaskSpec::unsure) != 0) returned_value_->maker ^= hash_of(task_->result->address);
   domain().errors.note_thrown(*this, *returned_value_);
 }
 

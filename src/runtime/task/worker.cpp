@@ -234,7 +234,8 @@ void Worker::prefetch_further(Task& task) {
   enter(task);
   if (task.coroutine != nullptr) {
     meter_.depend_on(task.coroutine->path_nanoseconds);
-    if (continue_coroutine(task)) finish(task);
+    if (((task.spec.flags & TaskSpec::scoped) != 0 && destroy_if_dropped(task)) || continue_coroutine(task))
+      finish(task);
   } else if (((task.spec.flags & TaskSpec::scoped) == 0 || !drop_if_unneeded(task)) &&
              pin_all(task, task.waiters())) {
     start(task);
@@ -249,31 +250,44 @@ void Worker::prefetch_further(Task& task) {
 
 // One that had begun before a restore may have set its promises already.
 bool Worker::drop_if_unneeded(Task& task) {
-  if (!task.is_in_dropped_scope() || task.pins_on_wake || (task.spec.flags & TaskSpec::begun) != 0)
-    return false;
+  if (!task.is_in_dropped_scope() || task.pins_on_wake || task.has_begun()) return false;
   follow_epoch();
   drop_task(*this, task, epoch_);
   return true;
+}
+
+// A scope that was dropped after the running segment's epoch is not so in that epoch's checkpoint.
+bool Worker::was_dropped_in_epoch(const Task& task) const {
+  return task.is_in_dropped_scope() && domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
 }
 
 // For a coroutine that has been claimed, and is about to resume.
 bool Worker::destroy_if_unneeded(Task& task) {
   Coroutine& coroutine = *task.coroutine;
   follow_scope(task);
-  const History::Store* const store = coroutine.history.store;
-  if (store != nullptr && store->begun != nullptr) return false;
-  // The scope may have been dropped since this segment's epoch.
-  if (!is_dropped_value(*coroutine.awaited) &&
-      (!task.is_in_dropped_scope() || domain().cut.epoch.load(std::memory_order_acquire) != epoch_))
+  if (task.has_begun() || (!is_dropped_value(*coroutine.awaited) && !was_dropped_in_epoch(task)))
     return false;
   unpin(*coroutine.waiter.cell, *std::exchange(coroutine.awaited, nullptr));
+  destroy(coroutine);
+  return true;
+}
+
+// For one in a scope, which the Sweeper may have woken without its value.
+bool Worker::destroy_if_dropped(Task& task) {
+  stop_watching(task);
+  if (task.pins_on_wake || task.has_begun() || !task.is_in_dropped_scope()) return false;
+  claim(task, true);
+  destroy(*task.coroutine);
+  return true;
+}
+
+void Worker::destroy(Coroutine& coroutine) {
   coroutine.float_mode.apply();
   std::exchange(coroutine.frame, nullptr)->handle.destroy();
   FloatMode::leave();
   release_deferred();
   discard_outcome();
   returned_value_ = &new_dropped_value(*this);
-  return true;
 }
 
 void Worker::do_duty(Task& task) {
@@ -453,6 +467,8 @@ void Worker::fail_abandoned() {
 
 void Worker::finish(Task& task) {
   placer_.learn(task);
+  Cell* const forwarding_scope = returned_future_ != nullptr ? task.scope() : nullptr;
+  if (forwarding_scope != nullptr) retain(*forwarding_scope);
   drop_arguments(task);
   if (task.coroutine != nullptr) {
     if (task.spec.keeps_worker()) residents_.remove(*task.coroutine, task.spec.kind);
@@ -466,7 +482,8 @@ void Worker::finish(Task& task) {
   result.producer = nullptr;
   keep_successor(true);
   if (returned_future_ != nullptr) {
-    forward(task, *std::exchange(returned_future_, nullptr));
+    forward(task, *std::exchange(returned_future_, nullptr), forwarding_scope);
+    if (forwarding_scope != nullptr) release(*forwarding_scope);
     end_segment();
   } else {
     end_segment();
@@ -479,7 +496,7 @@ void Worker::finish(Task& task) {
 }
 
 // Makes the task's result follow `source`, and takes `source`.
-void Worker::forward(Task& task, Cell& source) {
+void Worker::forward(Task& task, Cell& source, Cell* scope) {
   KeptSpawns::Room room;
   const std::span<Task*> children = take_kept(room);
   // A tail call: nobody else has seen the child's promise, so the child sets ours instead.
@@ -490,7 +507,7 @@ void Worker::forward(Task& task, Cell& source) {
     children.back()->result = std::exchange(task.result, nullptr);
   }
   for (Task* const child : children) submit(*child, epoch_);
-  if (!tail_call && !pass_value_on(task, source)) forward_later(task, source);
+  if (!tail_call && !pass_value_on(task, source)) forward_later(task, source, scope);
 }
 
 // Whether the running segment is the value's last reader, and no checkpoint can hold the value: none holds
@@ -555,12 +572,17 @@ bool Worker::pass_value_on(Task& task, Cell& source) {
   return usable;
 }
 
-void Worker::forward_later(Task& task, Cell& source) {
-  Parcel* const arguments = new_parcel({.handles = 1});
+void Worker::forward_later(Task& task, Cell& source, Cell* scope) {
+  Parcel* const arguments = new_parcel({.handles = scope != nullptr ? 2U : 1U});
   arguments->handles()[0] = {&source, Role::input};
   TaskSpec spec = task.spec;
   spec.kind = forward_kind;
   spec.flags = 0;
+  if (scope != nullptr) {
+    retain(*scope);
+    arguments->handles()[1] = {scope, Role::scope};
+    spec.flags = TaskSpec::scoped | TaskSpec::watched;
+  }
   Task& pending = new_task(spec, *arguments);
   pending.result = std::exchange(task.result, nullptr);
   admit(pending, epoch_);
