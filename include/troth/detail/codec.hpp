@@ -517,6 +517,7 @@ T decode_alternative(Reader& reader, std::size_t wanted) {
 // Braces decode members from left to right. Nothing is default-constructed, which would make a promise.
 template <class T>
 T decode_exactly(Reader& reader) {
+  if constexpr (sizeof(T) >= large_type_bytes) static_cast<void>(&is_noted_as_large<sizeof(T)>);
   if constexpr (Recursive<T>) {
     if (reader.stack().is_low()) return decode_on_new_stack<T>(reader);
   }

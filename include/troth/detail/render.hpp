@@ -52,7 +52,7 @@ void render(Fragment& out, const T& value, [[maybe_unused]] const Descent& desce
     out.text += value ? "true" : "false";
   } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, char>) {
     out.text += value;
-  } else if constexpr (std::is_enum_v<T>) {
+  } else if constexpr (std::is_enum_v<T> && !Saved<T>) {
     item(+static_cast<std::underlying_type_t<T>>(value));
   } else if constexpr (std::is_arithmetic_v<T>) {
     std::array<char, 64> digits{};

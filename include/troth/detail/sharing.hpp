@@ -129,7 +129,7 @@ std::shared_ptr<const T> keep_shared(std::size_t index, Parcel& value) {
 // In libstdc++ and libc++, a vector is the addresses of its first element, its end and the end of its room.
 template <class T>
 concept ReadableInPlace =
-    is_a<T, std::vector> && std::is_same_v<T, std::vector<typename T::value_type>> &&
+    is_a<T, std::vector> && !Saved<T> && std::is_same_v<T, std::vector<typename T::value_type>> &&
     FlatElement<typename T::value_type> && Shareable<T> && sizeof(T) == 3 * sizeof(void*);
 
 // A vector whose elements lie in a parcel, unless they are few. One that does is never changed or destroyed.

@@ -9,8 +9,16 @@ namespace troth::detail {
 
 inline constexpr std::size_t stack_segment_bytes = std::size_t{8} << 20;
 
-// Calls `body` on a new stack of stack_segment_bytes, and passes on what it throws.
+// Calls `body` on a new stack of stack_segment_bytes or more, and passes on what it throws.
 void run_on_new_stack(const std::function<void()>& body);
+
+// Decoding a value and passing it to a task leave several copies of it on the stack. So every stack gets room
+// for those of the program's largest type, which is noted as its code is loaded.
+inline constexpr std::size_t large_type_bytes = std::size_t{64} << 10;
+bool note_large_type(std::size_t bytes) noexcept;
+std::size_t stack_for_large_types();
+template <std::size_t Bytes>
+inline const bool is_noted_as_large = note_large_type(Bytes);
 
 class GrowingStack {
  public:

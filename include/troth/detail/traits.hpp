@@ -147,7 +147,10 @@ inline constexpr std::size_t long_double_bytes = 10;
 // padding is kept out of an encoding, because a replay compares those.
 template <class T>
 consteval bool is_flat() {
-  if constexpr (AsBytes<T>) {
+  check_hook<T>();
+  if constexpr (Saved<T>) {
+    return false;
+  } else if constexpr (AsBytes<T>) {
     static_assert(
         std::is_trivially_copyable_v<T>,
         "troth: as_bytes is for a trivially copyable type; give its value_traits a save and a load");
@@ -209,6 +212,8 @@ consteval bool is_plain() {
   if constexpr (std::is_array_v<T> || std::is_const_v<T>) {
     return is_plain<std::remove_const_t<std::remove_extent_t<T>>, MayBeMutable>();
   } else if constexpr (std::is_reference_v<T> || !std::is_trivially_copyable_v<T>) {
+    return false;
+  } else if constexpr (check_hook<T>(); Saved<T>) {
     return false;
   } else if constexpr (AsBytes<T> || Scalar<T>) {
     return true;

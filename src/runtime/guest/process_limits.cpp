@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "runtime/domain/domain.hpp"
+#include "troth/detail/stack.hpp"
 #include "troth/error.hpp"
 
 namespace troth::runtime {
@@ -32,7 +33,8 @@ rlimit limit_on(int resource) {
 std::size_t set_thread_stacks() {
   const rlim_t wanted = limit_on(RLIMIT_STACK).rlim_cur;
   const std::size_t bytes =
-      wanted == RLIM_INFINITY ? unlimited_stack : std::max<std::size_t>(wanted, least_stack);
+      (wanted == RLIM_INFINITY ? unlimited_stack : std::max<std::size_t>(wanted, least_stack)) +
+      detail::stack_for_large_types();
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
   pthread_attr_setstacksize(&attributes, bytes);

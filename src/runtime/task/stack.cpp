@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <ucontext.h>
 
+#include <algorithm>
+#include <atomic>
 #include <exception>
 #include <memory>
 
@@ -13,6 +15,9 @@ struct Call {
   const std::function<void()>& body;
   std::exception_ptr thrown;
 };
+
+constexpr std::size_t most_copies_on_a_stack = 16;
+constinit std::atomic<std::size_t> largest_type_bytes{0};
 
 // makecontext passes only ints.
 thread_local Call* starting = nullptr;
@@ -28,11 +33,19 @@ void run_call() {
 
 }  // namespace
 
+bool note_large_type(std::size_t bytes) noexcept {
+  largest_type_bytes.store(std::max(largest_type_bytes.load(), bytes));
+  return true;
+}
+
+std::size_t stack_for_large_types() { return most_copies_on_a_stack * largest_type_bytes.load(); }
+
 void run_on_new_stack(const std::function<void()>& body) {
-  void* const memory = mmap(nullptr, stack_segment_bytes, PROT_READ | PROT_WRITE,
-                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+  const std::size_t bytes = stack_segment_bytes + stack_for_large_types();
+  void* const memory =
+      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
   if (memory == MAP_FAILED) throw std::bad_alloc();
-  const auto unmap = [](void* start) { munmap(start, stack_segment_bytes); };
+  const auto unmap = [bytes](void* start) { munmap(start, bytes); };
   const std::unique_ptr<void, decltype(unmap)> segment(memory, unmap);
   mprotect(memory, 1, PROT_NONE);
 
@@ -40,7 +53,7 @@ void run_on_new_stack(const std::function<void()>& body) {
   ucontext_t back{};
   ucontext_t there{};
   getcontext(&there);
-  there.uc_stack = {.ss_sp = memory, .ss_size = stack_segment_bytes};
+  there.uc_stack = {.ss_sp = memory, .ss_size = bytes};
   there.uc_link = &back;
   makecontext(&there, &run_call, 0);
   starting = &call;

@@ -32,6 +32,10 @@ struct Own : std::suspend_always {
 struct Shape { virtual int sides() const; };
 struct Square : Shape {};
 template <> struct troth::value_traits<Shape> { static int save(const Shape&); static Shape load(int); };
+struct Unsaved { int number; };
+template <> struct troth::value_traits<Unsaved> { int save(const Unsaved&); static Unsaved load(int); };
+enum class Named {};
+template <> struct troth::value_traits<Named> { static std::string save(Named); static Named load(std::string); };
 template <class Self> struct Mixin {};
 struct Mixed : Mixin<Mixed> {};
 long scaled(long, const Shape&);
@@ -87,6 +91,8 @@ MISUSES = {
     "(void)[]() -> Own { co_await troth::ready(1); }();": "returns troth::task<T> can await a future",
     "(void)[]() -> Own { co_await echo(1); }();": "returns troth::task<T> can await a task",
     "troth::run<give<int>>(0, nullptr);": "the root task must take",
+    "troth::spawn<give<Unsaved>>();": "a public static save",
+    "troth::buffer<Named> names(3);": "a buffer holds plain data",
     "troth::buffer<int*> rows(3);": "a buffer holds plain data",
     "troth::spawn<give<std::vector<troth::promise<int>>>>();": "a value cannot hold a promise",
     "troth::promise<int> p; troth::spawn<take<troth::promise<int>>>(p);": "with std::move",

@@ -1,0 +1,15 @@
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+# whole_test(NAME RESULT): NAME.cpp must print RESULT, when two nodes share their memory.
+function(whole_test name result)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE troth::troth)
+  add_test(NAME ${name} COMMAND ${name})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "TROTH_NODES=2;TROTH_WORKERS=1" TIMEOUT 120
+                                          PASS_REGULAR_EXPRESSION "^${result}\n$")
+endfunction()
+
+whole_test(enum_with_hook "1000 2000 3000 4000")
+whole_test(large_struct 168)
+# This leaves the most copies on the stack.
+target_compile_options(large_struct PRIVATE -O0)
