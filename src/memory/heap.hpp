@@ -34,7 +34,8 @@ namespace troth::memory {
 class Mapping {
  public:
   // Throws std::system_error if the kernel refuses the address space.
-  Mapping(std::size_t bytes, bool shared);
+  // A shared one has the pages of `file`, if that is given.
+  Mapping(std::size_t bytes, bool shared, int file = -1);
   ~Mapping();
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;

@@ -12,19 +12,20 @@ namespace {
 // Huge pages fault faster and spare the TLB, but would make each of thousands of idle heaps cost 2 MiB.
 constexpr std::size_t small_page_bytes = 4 << 20;
 
-void* map(void* at, std::size_t bytes, int flags) {
-  return mmap(at, bytes, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | MAP_NORESERVE | flags, -1, 0);
+void* map(void* at, std::size_t bytes, int flags, int file = -1) {
+  return mmap(at, bytes, PROT_READ | PROT_WRITE, (file < 0 ? MAP_ANONYMOUS : 0) | MAP_NORESERVE | flags, file,
+              0);
 }
 
 // Shared memory can have huge pages only if it starts where one does.
-void* map_shared(std::size_t bytes) {
-  if (bytes < huge_page_bytes) return map(nullptr, bytes, MAP_SHARED);
+void* map_shared(std::size_t bytes, int file) {
+  if (bytes < huge_page_bytes) return map(nullptr, bytes, MAP_SHARED, file);
   void* const reserved = map(nullptr, bytes + huge_page_bytes, MAP_PRIVATE);
   if (reserved == MAP_FAILED) return reserved;
   const Range room(static_cast<std::byte*>(reserved), bytes + huge_page_bytes);
   std::byte* const start = aligned_part(room, huge_page_bytes).data();
   std::byte* const end = start + (bytes + page_bytes - 1) / page_bytes * page_bytes;
-  if (map(start, bytes, MAP_SHARED | MAP_FIXED) == MAP_FAILED) {
+  if (map(start, bytes, MAP_SHARED | MAP_FIXED, file) == MAP_FAILED) {
     munmap(room.data(), room.size());
     return MAP_FAILED;
   }
@@ -51,8 +52,8 @@ void forget_poison([[maybe_unused]] Range range) {
 
 }  // namespace
 
-Mapping::Mapping(std::size_t bytes, bool shared) {
-  void* const start = shared ? map_shared(bytes) : map(nullptr, bytes, MAP_PRIVATE);
+Mapping::Mapping(std::size_t bytes, bool shared, int file) {
+  void* const start = shared ? map_shared(bytes, file) : map(nullptr, bytes, MAP_PRIVATE);
   if (start == MAP_FAILED) {
     const int cause = errno;
     throw std::system_error(cause, std::generic_category(),

@@ -14,6 +14,7 @@
 #include "base/standard_streams.hpp"
 #include "rma/tcp/tcp.hpp"
 #include "runtime/guest/children.hpp"
+#include "runtime/guest/forked_heap.hpp"
 #include "runtime/guest/identity.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/notice.hpp"
@@ -160,7 +161,8 @@ struct Processes {
 
 // Returns the process of every node, this one first.
 std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wakeups& wakeups,
-                              const NumaLayout& numa, LibraryCensus* libraries, const OpenFiles& files) {
+                              const NumaLayout& numa, LibraryCensus* libraries, const OpenFiles& files,
+                              const ForkedHeap& heap) {
   std::vector<pid_t> nodes{getpid()};
   (void)std::fflush(nullptr);
   for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
@@ -178,6 +180,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     note_node_process();
     write_to_own_log(launch, domain.attempt.topology.node_number({domain.index, node}));
     files.separate();
+    heap.hide_from_children();
     if (wakeups.can_fence()) wakeups.allow_fences();
     Threads threads(domain, wakeups, numa, nullptr, launch.crowded);
     threads.start_workers(node);
@@ -186,6 +189,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
     (void)std::fflush(nullptr);
     std::_Exit(0);
   }
+  heap.hide_from_children();
   hide_nodes_from_waits(nodes);
   if (nodes.size() > 1) files.separate_first();
   return nodes;
@@ -200,8 +204,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   const SteadyClock clock;
   Wakeups wakeups;
   if (attempt.checkpoints) wakeups.allow_fences();
-  const memory::Mapping mapping(Domain::mapping_bytes(launch.memory_bytes, shape, attempt.topology.domains()),
-                                shape.nodes > 1);
+  const ForkedHeap mapping(Domain::mapping_bytes(launch.memory_bytes, shape, attempt.topology.domains()),
+                           forks && shape.nodes > 1);
   const NumaLayout numa(allowed_cpus(), shape.nodes * shape.workers);
   numa.interleave(mapping.bytes());
   Domain& domain =
@@ -216,7 +220,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));
   }
   const std::vector<pid_t> nodes =
-      forks ? fork_nodes(launch, domain, wakeups, numa, libraries.get(), processes.files)
+      forks ? fork_nodes(launch, domain, wakeups, numa, libraries.get(), processes.files, mapping)
             : std::vector{getpid()};
 
   const char* const reshaped = processes.has_one_node ? " nodes=joined" : "";

@@ -10,6 +10,7 @@ function(whole_test name result)
 endfunction()
 
 whole_test(enum_with_hook "1000 2000 3000 4000")
+whole_test(forked_children "2 0123, 2 0123")
 whole_test(large_struct 168)
 # This leaves the most copies on the stack.
 target_compile_options(large_struct PRIVATE -O0)
