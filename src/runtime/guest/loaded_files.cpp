@@ -19,10 +19,6 @@ namespace {
 
 using Segment = ElfW(Phdr);
 
-// Above this, a build id stands for the code and constants. Reading them would take over 10 ms at each start,
-// and seconds from a cold network disk.
-constexpr std::size_t most_bytes_beside_build_id = std::size_t{64} << 20;
-
 std::span<const Segment> segments_of(const dl_phdr_info& loaded) {
   return {loaded.dlpi_phdr, loaded.dlpi_phnum};
 }
@@ -79,9 +75,7 @@ std::uint64_t hash_segments(const dl_phdr_info& loaded, const std::shared_ptr<co
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_R) == 0) continue;
     // With no file, the data are as the loader and the library have left them. Unless a build id stands for
     // them they count even so, and such a copy then equals no other.
-    const bool id_suffices =
-        (segment.p_flags & PF_W) != 0 ? file == nullptr : segment.p_filesz > most_bytes_beside_build_id;
-    if (id_suffices && !build_id.empty()) continue;
+    if ((segment.p_flags & PF_W) != 0 && file == nullptr && !build_id.empty()) continue;
     const Bytes bytes =
         file != nullptr ? file->subspan(segment.p_offset, segment.p_filesz) : in_memory(loaded, segment);
     // `strip` changes the file's header, and nothing that runs.
