@@ -68,6 +68,25 @@ TEST(SecondRun, ThatSplitsItsWorkByAChangedFactSendsTheJobToItsRoot) {
   EXPECT_GT((run_with_loss(program_of<split_by_remembered_count>(6, 100), false)[Probe::restores]), 0);
 }
 
+Word unchanged(Word word) { return word; }
+
+future<Word> prefetch_and_let_go() {
+  const future<Word> value = spawn<unchanged>(pinned_to(0), Word{7});
+  future<Word> result = spawn<unchanged>(pinned_to(1), value);
+  prefetch({.place = on_machine(1)}, value);
+  return result;
+}
+
+task<Word> prefetch_and_compute(Arguments /*unused*/) {
+  const future<Word> result = prefetch_and_let_go();
+  outlast_the_loss();
+  co_return co_await result;
+}
+
+TEST(SecondRun, LeaksNothingByPrefetchingAValueThatHasBeenFreed) {
+  run_with_loss(program_of<prefetch_and_compute>(7, 100));
+}
+
 enum class Whim : std::uint8_t { drops_first, drops_second, labels };
 
 template <Whim Kind>

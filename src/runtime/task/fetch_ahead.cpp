@@ -17,12 +17,17 @@ void fetch_here(Dataflow& flow, Cell& cell, std::int64_t priority) {
 
 void fetch_to(Dataflow& flow, Peer to, std::span<Cell* const> cells, std::int64_t priority) {
   const Peer here = flow.domain().index;
+  // A task that runs again may hold a promise that its first run had let go of, and that will never be set
+  // again.
+  const auto may_come = [&](const Cell* cell) {
+    return cell != nullptr && (cell->address.creator >> 16 == flow.domain().attempt.number || cell->is_set());
+  };
   const auto lies_elsewhere = [&](const Cell* cell) {
-    return cell != nullptr && (cell->away ? cell->locator.domain : here) != to;
+    return may_come(cell) && (cell->away ? cell->locator.domain : here) != to;
   };
   if (to == here) {
     for (Cell* const cell : cells) {
-      if (cell != nullptr) fetch_here(flow, *cell, priority);
+      if (may_come(cell)) fetch_here(flow, *cell, priority);
     }
     return;
   }
