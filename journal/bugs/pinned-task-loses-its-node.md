@@ -1,7 +1,13 @@
-# A restore moves pinned tasks that have no place
+# A restore moved pinned tasks that have no place
 
-**Open. Found by** a model testing the core. After any restore, such tasks that had not started all ran on their machine's first node.
+**Found by** a model testing the core.
 
-**Cause.** A plain task's record has no node, so it takes that of the thread that restores it. No fix was tried. The record would need a new field, and a task with a `place` is not affected.
+**How it showed.** After any restore, such tasks that had not started all ran on their machine's first node.
 
-**Test.** `test_a_pinned_task_with_no_place_keeps_its_node`, in tests/open.
+**Cause.** A plain task's record had no node, so it took that of the thread that restored it.
+
+**Fix.** The record of such a task has its node.
+
+**Test.** `Replay.APinnedTaskWithNoPlaceKeepsItsNode`, in tests/sim.
+
+**Cost.** Four bytes in those records. Only the program that wrote a record reads it, so earlier checkpoints still load.

@@ -128,7 +128,10 @@ void Keeper::copy(runtime::DomainIndex domain, Epoch epoch, const std::string& f
 
 void Keeper::saved(runtime::DomainIndex domain, Epoch epoch, const std::vector<std::string>& files) {
   if (epoch <= decided_through_) return;
-  for (const std::string& name : files) copy(domain, epoch, name);
+  for (const std::string& name : files) {
+    if (storage_.is_damaged(name)) ++probes_[Probe::damaged_files_saved];
+    copy(domain, epoch, name);
+  }
   pending_[domain] = files;
   if (dice_.one_in(std::uint64_t{settings_.faults.abandon_one_in} * members_.size()))
     return settle_later(epoch, false);

@@ -139,8 +139,28 @@ future<Word> converge(Word word, Word step) {
 future<Word> nested_steps(Word word) { return converge(word, 0); }
 
 TEST(Dropping, StepsThatAreDroppableThemselvesDoNotOutrunTheDrop) {
-  run_seeds(4, {.domains = 1, .shape = {1, 4}}, giving<trials<nested_steps, 5>>(2));
-  run_under_faults(4, giving<trials<nested_steps, 5>>(2));
+  Program program = giving<trials<nested_steps, 5>>(2);
+  program.tasks = 2000;
+  run_seeds(4, {.domains = 1, .shape = {1, 4}}, program);
+  run_under_faults(4, program);
+}
+
+future<Word> converge_by_pairs(Word word, Word step) {
+  if (word == 0 && step == 200) return ready<Word>(3);
+  const std::vector halves{spawn<next_word>(step / 2), spawn<next_word>(step / 2)};
+  return spawn<converge_by_pairs>(word, spawn<add_up>(halves));
+}
+future<Word> paired_steps(Word word) { return converge_by_pairs(word, 0); }
+
+task<Word> check_the_first_trial(Arguments /*unused*/) {
+  std::vector<future<Word>> all;
+  for (Word word = 0; word < 64; ++word) all.push_back(spawn<tail_calls>(droppable, word + 2));
+  co_return co_await spawn<next_word>(all.front());
+}
+
+TEST(Dropping, EndlessTrialsStarveNeitherTheFirstNorItsReader) {
+  for (const Program& program : {giving<trials<paired_steps, 64>>(0), giving<check_the_first_trial>(4)})
+    EXPECT_LT(run_seeds(1, {.domains = 2, .shape = {1, 1}}, program)[Probe::tasks], 4000U);
 }
 
 task<Word> awaits_it(future<Word> endless) { co_return co_await endless; }

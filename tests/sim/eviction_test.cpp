@@ -126,6 +126,15 @@ TEST(Eviction, ADamagedValueIsMadeAgain) {
   EXPECT_GT(run_seeds(4, settings, AllAtOnce<2, 1>::program())[Probe::lost_values], 0U);
 }
 
+TEST(Eviction, NoCheckpointTakesADamagedFile) {
+  Settings settings = cramped(often_restored(2));
+  settings.checkpoint_interval = 200ms;
+  settings.faults = {.rotten_files = 2};
+  const Probes probes = run_seeds(4, settings, AllAtOnce<2, 1>::program());
+  EXPECT_GT(probes[Probe::lost_values], 0U);
+  EXPECT_EQ(probes[Probe::damaged_files_saved], 0U);
+}
+
 TEST(Eviction, AFullDiskSaysHowMuchWouldDo) {
   Settings settings = cramped(unruly(1));
   settings.faults.refuses_spills = true;

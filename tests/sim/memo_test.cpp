@@ -160,6 +160,22 @@ TEST(Memo, EntriesGoWithTheirTable) {
   EXPECT_LT(probes[Probe::peak_heap_bytes], 30 << 20);
 }
 
+task<Word> ask_once(memo table, Word round) { co_return word_of(co_await table.spawn<megabyte>(round)); }
+
+task<Word> send_table_after_table(Arguments /*unused*/) {
+  Word sum = 0;
+  for (Word round = 0; round < 100; ++round) {
+    sum += co_await spawn<ask_once>(pinned_to(1), memo(), round);
+    spend(10ms);
+  }
+  co_return sum;
+}
+
+TEST(Memo, ATableThatWentToACoroutineElsewhereGoesToo) {
+  const Probes probes = run_seeds(2, unruly(2), program_of<send_table_after_table>(4950, 201));
+  EXPECT_LT(probes[Probe::peak_heap_bytes], 30 << 20);
+}
+
 memo itself(const memo& table) { return table; }
 
 task<Word> table_in_itself(Arguments /*unused*/) {
