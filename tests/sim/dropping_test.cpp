@@ -189,6 +189,7 @@ future<Word> hold_unread_elsewhere(const Arguments& /*unused*/) {
 }
 
 TEST(Dropping, AFutureThatACoroutineElsewhereNeverAwaitsIsNotRead) {
+  run_seeds(8, unruly(2), giving<hold_unread_elsewhere>(1));
   run_under_faults(8, giving<hold_unread_elsewhere>(1));
 }
 

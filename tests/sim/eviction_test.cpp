@@ -128,11 +128,13 @@ TEST(Eviction, ADamagedValueIsMadeAgain) {
 
 TEST(Eviction, NoCheckpointTakesADamagedFile) {
   Settings settings = cramped(often_restored(2));
-  settings.checkpoint_interval = 200ms;
-  settings.faults = {.rotten_files = 2};
-  const Probes probes = run_seeds(4, settings, AllAtOnce<2, 1>::program());
-  EXPECT_GT(probes[Probe::lost_values], 0U);
-  EXPECT_EQ(probes[Probe::damaged_files_saved], 0U);
+  settings.faults = {.rotten_files = 4};
+  for (const Duration interval : {1ms, 5ms, 20ms}) {
+    settings.checkpoint_interval = interval;
+    const Probes probes = run_seeds(2, settings, AllAtOnce<2, 1>::program());
+    EXPECT_GT(probes[Probe::lost_values], 0U);
+    EXPECT_EQ(probes[Probe::damaged_files_saved], 0U);
+  }
 }
 
 TEST(Eviction, AFullDiskSaysHowMuchWouldDo) {
