@@ -98,6 +98,7 @@ struct [[gnu::visibility("hidden")]] Loop {
   struct Work {
     static constexpr bool gives_futures = MayHoldFutures<Results>;
 
+    static bool only_reads() { return detail::writes_nothing<Body, Index, const Shared&...>(); }
     static Total total_of(Results results) {
       detail::end_calls(results);
       if constexpr (std::is_same_v<Total, Results>) {
@@ -270,11 +271,11 @@ struct [[gnu::visibility("hidden")]] Reduction {
   // Trees of this many terms, up to twice as many, are written out with no branch.
   static constexpr std::int64_t least_unrolled = 8;
 
+  static bool only_reads() { return detail::writes_nothing<Term, Index, const Shared&...>(); }
   static Total run(std::int64_t begin, std::int64_t end, const Shared&... shared) {
     if (begin == end) throw error("a reduction needs at least one term");
     if constexpr (std::is_trivially_copyable_v<Total>) {
-      if (end - begin > 1 && detail::writes_nothing<Term, Index, const Shared&...>() &&
-          detail::writes_nothing<Combine, Total, Total>()) {
+      if (end - begin > 1 && only_reads() && detail::writes_nothing<Combine, Total, Total>()) {
         detail::begin_call(begin);
         Total total = at_once(begin, end - begin, shared...);
         if (detail::ends_unchanged(total)) return total;

@@ -86,7 +86,7 @@ struct [[gnu::visibility("hidden")]] Halving {
     constexpr std::int64_t least_strides = 64;
     const std::int64_t count = std::max(begin, end) - begin;
     // Which calls share a task must then follow from the range alone.
-    constexpr bool has_fixed_tasks = (JoinsCalls<Shared> || ...);
+    const bool has_fixed_tasks = (JoinsCalls<Shared> || ...) && !Work::only_reads();
     LoopPart all{begin, begin + count, grain > 0 && !has_fixed_tasks ? grain : 1 + count / usual_tasks,
                  1 + count / least_strides, plan_loop()};
     // The names of what a call spawns follow from its task's.
