@@ -6,7 +6,7 @@
 
 **Cause.** The answers of a first run were handed back in order, without their questions. A new process asks again what the old one remembered, and so got the answer to `this_node()`.
 
-**Fix.** Each answer is kept with its question. A second run gets the next answer to that question, or else the last, or else the present one. A replay that asked otherwise and then differs sends the job to its root, since the program may be right.
+**Fix.** Each answer is kept with its question. A second run gets the next answer to that question, or else the last, or else the present one. If any replay of a domain has asked otherwise, one that differs sends the job to its root, since the program may be right.
 
 **Test.** `SecondRun.*`, in tests/sim/second_run_test.cpp.
 

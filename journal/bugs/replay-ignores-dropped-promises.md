@@ -6,8 +6,8 @@
 
 **Cause.** Readers see the error of a dropped promise, but it was not in the hash of a task's effects. Nor were the labels and source lines that errors quote.
 
-**Fix.** All three are hashed. The promises that one segment drops count in any order.
+**Fix.** All three are hashed. The promises that one segment drops count in any order. Another label or line only sends the job to its root. The first fix failed it, though labels from a counter had worked before.
 
-**Test.** `SecondRun.MustDropAndLabelItsPromisesAsTheFirstDid`, in tests/sim.
+**Test.** `SecondRun.MustDropItsPromisesAsTheFirstDid`, in tests/sim.
 
 **Cost.** One more mix for each spawn or promise of a task whose effects are hashed.

@@ -17,12 +17,12 @@ Word outlast_the_loss() {
   return 0;
 }
 
-Probes run_with_loss(Program program, bool is_replaced = true) {
+Probes run_with_loss(Program program, bool is_replaced = true, bool may_refuse = false) {
   Settings settings{.domains = 3, .shape = {1, 2}};
   settings.checkpoints = true;
   settings.checkpoint_interval = 10ms;
   settings.loss = {.at = loss_at, .replaced = is_replaced};
-  settings.faults.refuses_replays = !is_replaced;
+  settings.faults.refuses_replays = may_refuse;
   program.counts_tasks = false;
   return run_seeds(2, settings, program);
 }
@@ -65,7 +65,7 @@ task<Word> split_by_remembered_count(Arguments /*unused*/) {
 }
 
 TEST(SecondRun, ThatSplitsItsWorkByAChangedFactSendsTheJobToItsRoot) {
-  EXPECT_GT((run_with_loss(program_of<split_by_remembered_count>(6, 100), false)[Probe::restores]), 0);
+  EXPECT_GT((run_with_loss(program_of<split_by_remembered_count>(6, 100), false, true)[Probe::restores]), 0);
 }
 
 Word unchanged(Word word) { return word; }
@@ -98,10 +98,14 @@ task<Word> keep_a_promise(Arguments /*unused*/) {
   co_return co_await spawn<outlast_the_loss>();
 }
 
-TEST(SecondRun, MustDropAndLabelItsPromisesAsTheFirstDid) {
+TEST(SecondRun, ThatLabelsAPromiseOtherwiseSendsTheJobToItsRoot) {
+  const Program program = program_of<keep_a_promise<Whim::labels>>(0, 100);
+  EXPECT_GT(run_with_loss(program, true, true)[Probe::refused_files], 0);
+}
+
+TEST(SecondRun, MustDropItsPromisesAsTheFirstDid) {
   for (Program program : {program_of<keep_a_promise<Whim::drops_first>>(0, 100),
-                          program_of<keep_a_promise<Whim::drops_second>>(0, 100),
-                          program_of<keep_a_promise<Whim::labels>>(0, 100)}) {
+                          program_of<keep_a_promise<Whim::drops_second>>(0, 100)}) {
     program.result = "none";
     program.error = "behaved differently";
     run_with_loss(program);

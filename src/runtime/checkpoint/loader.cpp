@@ -361,7 +361,7 @@ void Loader::replay(ThreadContext& context) {
   for (const Part& part : parts_) manifests.push_back(part.source.manifest);
   const std::span<const Replays::Suspended> all = replays_->run(context, manifests);
   if (const auto odd = std::ranges::find(all, Replayed::different, &Replays::Suspended::outcome);
-      odd != all.end()) {
+      odd != all.end() && !domain_.histories.has_other_facts.load()) {
     return domain_.fail(
         describe(odd->spec) +
         " cannot be recovered: its coroutine behaved differently when it was replayed; a task must "

@@ -42,7 +42,10 @@ struct Histories {
   std::atomic<std::size_t> unwritten_bytes{0};   // of spills that are in memory
   std::atomic<std::uint64_t> missing_bytes{0};   // about what lost spills and dropped histories would take
   std::atomic<std::uint64_t> refusing_bytes{0};  // the disk's room and `spilled_bytes`, at its last refusal
-  SpinLock lock;                                 // guards the rest
+  // A replay has asked for other facts than its first run. So a process remembers them, and any other may use
+  // them.
+  std::atomic<bool> has_other_facts{false};
+  SpinLock lock;  // guards the rest
   boost::intrusive::set<Spill, boost::intrusive::key_of_value<Spill::Number>> spills;
   std::uint32_t last_spill = 0;
   std::uint32_t last_sealed = 0;

@@ -196,8 +196,8 @@ void Recorder::effect(const Address& address) {
 }
 
 void Recorder::effect(Site site, std::string_view label) {
-  history_->effects = child_name(history_->effects ^ site.file, site.line);
-  if (!label.empty()) history_->effects = XXH3_64bits_withSeed(label.data(), label.size(), history_->effects);
+  history_->buffers = child_name(history_->buffers ^ site.file, site.line);
+  if (!label.empty()) history_->buffers = XXH3_64bits_withSeed(label.data(), label.size(), history_->buffers);
 }
 
 void Recorder::note_abandoned(std::span<Cell* const> promises) {
@@ -358,8 +358,8 @@ Replayed Recorder::end_replay(bool is_suspended) {
   const bool same_buffers = history_->buffers == saved_buffers_;
   history_ = nullptr;
   resolver_ = nullptr;
-  if (!same) return earlier_facts_.has_asked_otherwise() ? Replayed::other_facts : Replayed::different;
-  return same_buffers ? Replayed::same : Replayed::other_buffers;
+  if (earlier_facts_.has_asked_otherwise()) context_.domain().histories.has_other_facts.store(true);
+  return !same ? Replayed::different : same_buffers ? Replayed::same : Replayed::other_buffers;
 }
 
 }  // namespace troth::runtime

@@ -7,8 +7,7 @@ namespace troth::runtime {
 
 enum class Replayed : std::uint8_t {
   same,
-  other_buffers,  // only bytes differ that the program may never read: in buffers, or in `as_bytes` types
-  other_facts,    // it differs, but its process may have remembered a fact that has changed since
+  other_buffers,  // only what may never be read differs: buffers, `as_bytes` types, labels and lines
   different,
 };
 
