@@ -30,16 +30,16 @@ ThreadSight::Wait kind_of_wait(const SystemCall& call) {
     case SYS_futex:
       return call.arguments[3] != 0 ? limited : futex;
     case SYS_poll:
-      return static_cast<int>(call.arguments[2]) >= 0 ? limited : other;
+      return static_cast<int>(call.arguments[2]) >= 0 ? polling : other;
     case SYS_epoll_wait:
     case SYS_epoll_pwait:
-      return static_cast<int>(call.arguments[3]) >= 0 ? limited : other;
+      return static_cast<int>(call.arguments[3]) >= 0 ? polling : other;
     case SYS_ppoll:
     case SYS_rt_sigtimedwait:
-      return call.arguments[2] != 0 ? limited : other;
+      return call.arguments[2] != 0 ? polling : other;
     case SYS_select:
     case SYS_pselect6:
-      return call.arguments[4] != 0 ? limited : other;
+      return call.arguments[4] != 0 ? polling : other;
     case SYS_open:
     case SYS_openat:
     case SYS_stat:

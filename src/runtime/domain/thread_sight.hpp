@@ -18,6 +18,7 @@ struct ThreadSight {
   enum class Wait : std::uint8_t {
     none,     // it runs, or would if it were let
     limited,  // for a time, or for a lock on a file
+    polling,  // for descriptors, with a time limit
     futex,    // for a lock or a signal of another thread's
     file,     // for a file system
     other,    // as for a pipe, a socket or a child

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration between_looks = std::chrono::milliseconds(800);
 constexpr Duration long_at_work = std::chrono::seconds(10);
 constexpr Duration longest_break = std::chrono::minutes(5);
+constexpr std::uint64_t most_timeouts = 16;  // between two looks
 // Of a core. A loop that only polls takes less.
 constexpr double computing_share = 0.05;
 
@@ -85,8 +86,13 @@ TaskWatch::Life TaskWatch::life_of_thread(int id, const ThreadSight& sight) {
   const bool is_short_of_a_core = sight.wait == ThreadSight::Wait::none && !has_slept;
   const std::chrono::duration<double> used(sight.cpu_seconds - before.cpu_seconds);
   if (is_short_of_a_core || used >= computing_share * passed_) return Life::computes;
-  if (sight.traffic != before.traffic) return Life::moves_data;
-  return has_slept || sight.wait == ThreadSight::Wait::limited ? Life::stirs : Life::still;
+  // The kernel does not count what recv() and send() move, so only their wakeups show.
+  using enum ThreadSight::Wait;
+  const bool is_woken_by_data = sight.wait == polling
+                                    ? sight.sleeps - before.sleeps > most_timeouts
+                                    : has_slept && sight.wait == other && before.wait == other;
+  if (sight.traffic != before.traffic || is_woken_by_data) return Life::moves_data;
+  return has_slept || sight.wait == limited || sight.wait == polling ? Life::stirs : Life::still;
 }
 
 TaskWatch::Life TaskWatch::life_of_descendants(int thread) {
