@@ -38,6 +38,7 @@ class StuckWatch {
     }
     return machines;
   }
+  void forget_machines() { shunned_until_.clear(); }
 
  private:
   static constexpr int growth = 4;

@@ -10,6 +10,7 @@
 #include "base/socket_transfer.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/library_requests.hpp"
+#include "runtime/guest/notice.hpp"
 #include "runtime/inspect/output_files.hpp"
 
 namespace troth::runtime {
@@ -48,6 +49,7 @@ void LibraryCensus::serve(int socket) {
   for (const int parents : sockets_) close(parents);
   sockets_.clear();
   for (std::vector<std::byte> request; receive_frame(socket, request);) {
+    if (request.front() != std::byte{0}) die_if_notice_may_pass_unseen();
     ByteWriter out;
     of_this_process().encode(out);
     if (!send_frame(socket, out.bytes())) return;
@@ -70,9 +72,10 @@ void LibraryCensus::inherit(const OpenedLibraries& earlier) {
   inherited_.merge(earlier);
 }
 
-OpenedLibraries LibraryCensus::take() {
+OpenedLibraries LibraryCensus::take(bool keeper_has_notice) {
+  if (keeper_has_notice) die_if_notice_may_pass_unseen();
   const std::lock_guard hold(lock_);
-  for (const int socket : sockets_) send_frame(socket, {});
+  for (const int socket : sockets_) send_frame(socket, std::array{std::byte{keeper_has_notice}});
   OpenedLibraries libraries = of_this_process();
   std::vector<std::byte> reply;
   for (std::size_t node = 1; node <= sockets_.size(); ++node) {

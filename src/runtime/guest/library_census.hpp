@@ -25,7 +25,8 @@ class LibraryCensus {
   // Any thread of the first node may call these. take() waits for the others, and ends the process if one
   // has died.
   void inherit(const OpenedLibraries& earlier);
-  OpenedLibraries take();
+  // With `keeper_has_notice`, each node first does as notice.hpp says.
+  OpenedLibraries take(bool keeper_has_notice = false);
 
  private:
   [[nodiscard]] OpenedLibraries of_this_process() const;

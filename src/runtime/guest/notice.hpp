@@ -8,5 +8,8 @@ namespace troth::runtime {
 
 // `has_open_link` says that main() left a socket, pipe or device open. Requires: no node has been forked.
 void leave_notice_to_keeper(bool has_open_link);
+// Each node calls it when its keeper has had SIGTERM. A program that ignores or blocks the signal, or has
+// since replaced the handler, is taken to have had it too.
+void die_if_notice_may_pass_unseen();
 
 }  // namespace troth::runtime

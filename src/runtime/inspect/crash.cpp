@@ -294,6 +294,8 @@ void report_crashes(int control_fd) {
 
 void note_node_process() { node_process = getpid(); }
 
+bool is_node_process() { return node_process == getpid(); }
+
 WorkerMark::WorkerMark(const Worker& worker) : slot_(workers_begun++ % workers.size()) {
   workers.at(slot_) = &worker;
   prctl(PR_SET_NAME, fmt::format("{}{}", thread_prefix, slot_).c_str());

@@ -15,6 +15,7 @@ void report_crashes(int control_fd);
 
 // For a forked node. A process that a task has forked does not call it, and its death is not reported.
 void note_node_process();
+[[nodiscard]] bool is_node_process();
 
 // Lets a crash in any thread that this worker's tasks start be traced to the worker.
 class WorkerMark {

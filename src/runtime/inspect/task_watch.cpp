@@ -1,7 +1,10 @@
 #include "runtime/inspect/task_watch.hpp"
 
+#include <unistd.h>
+
 #include <set>
 
+#include "base/family.hpp"
 #include "runtime/domain/names.hpp"
 
 namespace troth::runtime {
@@ -95,9 +98,9 @@ TaskWatch::Life TaskWatch::life_of_thread(int id, const ThreadSight& sight) {
   return has_slept || sight.wait == limited || sight.wait == polling ? Life::stirs : Life::still;
 }
 
-TaskWatch::Life TaskWatch::life_of_descendants(int thread) {
+TaskWatch::Life TaskWatch::life_of_processes(const std::vector<int>& children) {
   Life most = Life::still;
-  for (const int child : children_of(folder_of_thread(thread))) {
+  for (const int child : children) {
     const std::vector<int> ids = threads_beside(folder_of_thread(child));
     const auto is_of_child = [&](const WorkerState& worker) {
       return std::ranges::count(ids, worker.thread_id.load()) != 0;
@@ -105,7 +108,8 @@ TaskWatch::Life TaskWatch::life_of_descendants(int thread) {
     if (std::ranges::any_of(domain_.scheduler.worker_threads(), is_of_child)) continue;  // it is a node
     for (const int id : ids) {
       if (const std::optional<ThreadSight> sight = sight_of(folder_of_thread(id)))
-        most = std::max({most, life_of_thread(id, *sight), life_of_descendants(id)});
+        most = std::max(
+            {most, life_of_thread(id, *sight), life_of_processes(children_of(folder_of_thread(id)))});
     }
   }
   return most;
@@ -122,9 +126,9 @@ TaskWatch::Helpers TaskWatch::look_at_helpers() {
     all.insert(of_node.begin(), of_node.end());
     if (!of_node.empty()) not_helpers.insert(of_node.front());
   }
-  Helpers helpers;
+  Helpers helpers{.processes = life_of_processes(orphans_of_family(getpid(), getppid()))};
   for (const int id : all) {
-    helpers.processes = std::max(helpers.processes, life_of_descendants(id));
+    helpers.processes = std::max(helpers.processes, life_of_processes(children_of(folder_of_thread(id))));
     if (not_helpers.contains(id)) continue;
     if (const std::optional<ThreadSight> sight = sight_of(folder_of_thread(id)); sight && !sight->is_runtimes)
       helpers.threads = std::max(helpers.threads, life_of_thread(id, *sight));

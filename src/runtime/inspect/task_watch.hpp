@@ -39,7 +39,8 @@ class TaskWatch {
   launch::Stillness look_at(const WorkerState& thread, Watch& watch, std::optional<Helpers>& helpers);
   Life life_of_task(int thread, std::optional<Helpers>& helpers);
   Life life_of_thread(int id, const ThreadSight& sight);
-  Life life_of_descendants(int thread);
+  // With their descendants.
+  Life life_of_processes(const std::vector<int>& children);
   Helpers look_at_helpers();
 
   const Domain& domain_;

@@ -169,6 +169,8 @@ void ProcessHost::obey(const nlohmann::json& order) {
     Epoch epoch = 0;
     threads_->with_agent([&](Agent& agent) { epoch = agent.pause(type == "pause"); });
     if (type == "pause" && domain_.index == 0) tell({{"type", "paused"}, {"epoch", epoch}});
+  } else if (type == "notice") {
+    libraries_->take(true);
   } else if (type == "salvage") {
     threads_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
   } else if (type == "group_returned") {
