@@ -9,5 +9,5 @@
   `test_a_copy_of_the_cluster_does_not_call_the_originals_machine` shows that.
 - **Cost.** Up to two calls a second while a machine is down. Each silent one takes a second of the round.
 - **Left.** One that returns at another address cannot be called, and needs `--join`. A copy in which all of the original's holders are down or gone can still call such a machine.
-- **Open.** A new machine under an old holder's name is taken for a copy's namesake, so the returning machine is not called. A model reviewing the fix found that, and no fix has been tried.
-  The board has only names, and would need something that a copied folder keeps and a new one lacks. The test is `test_a_machine_rejoins_although_a_new_one_has_a_retired_holders_name` in tests/open/test_catalog.py.
+- **Later.** A new machine under an old holder's name was taken for a copy's namesake, so the returning machine was not called. A model reviewing the fix found that.
+  It ended when copies got ids of their own, since the call no longer looks at names. `test_a_machine_rejoins_although_a_new_one_has_a_retired_holders_name` shows it.

@@ -36,20 +36,3 @@ class CatalogTest(ClusterTest):
         late = ("--dir", self.scratch / "late")
         self.succeed("keeper", *late, "--join", address, "--credentials", self.dir / "credentials", "--detach")
         self.succeed("ready", *late, "--machines", 3, "--timeout", 10)
-
-    def test_a_machine_rejoins_although_a_new_one_has_a_retired_holders_name(self) -> None:
-        def add(name: str, through: str) -> None:
-            joining = ("--join", through, "--credentials", self.dir / "credentials", "--workers", 1)
-            self.succeed("keeper", "--dir", self.scratch / name, "--name", name, *joining, "--detach")
-
-        self.up(3)
-        self.kill_machines("m2")
-        for name in ("m3", "m4"):
-            add(name, self.machine("m0")["address"])
-        self.troth("ready", "--machines", 4)
-        address = self.machine("m3")["address"]
-        self.troth("retire", "m0", "m1")
-        add("m0", address)
-        self.succeed("ready", "--dir", self.scratch / "m3", "--machines", 3)
-        self.start_keepers("m2")
-        self.succeed("ready", "--dir", self.scratch / "m3", "--machines", 4, "--timeout", 30)

@@ -1,8 +1,9 @@
 """Open bugs in when a job ends with an error, and in what it says of errors."""
 
-from harness import BIN, ClusterTest, eventually
+from bugs import BUILT, TRIGGER
+from harness import ClusterTest, eventually
 
-MISHAPS = BIN.parent / "tests" / "mishaps"
+MISHAPS = BUILT / "mishaps"
 
 
 class ErrorTest(ClusterTest):
@@ -15,5 +16,5 @@ class ErrorTest(ClusterTest):
 
     def test_an_error_that_finds_the_ledger_full_and_goes_to_another_machine_keeps_its_message(self) -> None:
         self.up(2, "--memory", "64M")
-        report = self.wait(self.troth("submit", "--", MISHAPS, "pass_on_late_elsewhere", self.release_file).strip())
+        report = self.wait(self.troth("submit", "--", BUILT / "late_error", 5000 if TRIGGER else 50).strip())
         self.assertIn("the unread one", report["unread_errors"]["first"][0], "its message is lost")

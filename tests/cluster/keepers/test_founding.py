@@ -22,6 +22,16 @@ class KeeperCase(ClusterTest):
         common = ("--credentials", self.dir / "credentials", "--machines", machines, "--join", FIRST)
         self.succeed("keeper", *own, *common, *options, "--workers", 1, "--detach")
 
+    def replace_all_that_m2_knows(self) -> None:
+        for index in range(3):
+            self.keeper(index)
+        self.troth("ready", "--machines", 3)
+        self.kill_machines("m2")
+        for index in (3, 4):
+            self.keeper(index)
+        self.troth("ready", "--machines", 4)
+        self.troth("retire", "m0", "m1")
+
     def start_copy(self, host: str = "127.0.0.2") -> None:
         """Copies m0 to m2, which are stopped, to copy0 to copy2, and starts those at other addresses."""
         for index in range(3):
@@ -148,16 +158,17 @@ class RecallTest(KeeperCase):
         self.assert_rejoins(job)
 
     def test_a_machine_rejoins_although_all_that_it_knew_have_left(self) -> None:
-        for index in range(3):
-            self.keeper(index)
-        self.troth("ready", "--machines", 3)
-        self.kill_machines("m2")
-        for index in (3, 4):
-            self.keeper(index)
-        self.troth("ready", "--machines", 4)
-        self.troth("retire", "m0", "m1")
+        self.replace_all_that_m2_knows()
         self.keeper(2)
         self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3, "--timeout", 40)
+
+    def test_a_machine_rejoins_although_a_new_one_has_a_retired_holders_name(self) -> None:
+        self.replace_all_that_m2_knows()
+        joining = ("--join", "127.0.0.1:7003", "--credentials", self.dir / "credentials", "--workers", 1)
+        self.succeed("keeper", "--dir", "new", "--name", "m0", *joining, "--detach")
+        self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3)
+        self.keeper(2)
+        self.succeed("ready", "--dir", self.folder("m3"), "--machines", 4)
 
     def test_a_copy_of_the_cluster_does_not_call_the_originals_machine(self) -> None:
         for index in range(3):

@@ -1,0 +1,36 @@
+"""Open bugs of keepers that start or return. They have fixed ports."""
+
+from bugs import TRIGGER, within
+from harness import eventually
+from test_founding import KeeperCase
+
+ISOLATED = True
+
+
+class JoiningTest(KeeperCase):
+    def test_a_machine_rejoins_at_another_address_although_all_that_it_knew_have_left(self) -> None:
+        self.replace_all_that_m2_knows()
+        address = "127.0.0.1:7012" if TRIGGER else "127.0.0.1:7002"
+        self.succeed("keeper", "--dir", self.folder("m2"), "--listen", address, "--detach")
+        self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3, "--timeout", 12)
+
+    def test_a_keeper_starts_although_another_cluster_has_its_only_peers_port(self) -> None:
+        for index in range(2):
+            self.keeper(index, machines=2)
+        self.troth("ready", "--machines", 2)
+        self.troth("down")
+        if TRIGGER:
+            self.succeed("credentials", "keys")
+            stranger = ("--dir", "stranger", "--credentials", "keys", "--machines", 1, "--listen", "127.0.0.1:7000")
+            self.succeed("keeper", *stranger, "--detach")
+        self.attempt("keeper", "--dir", self.folder("m1"), "--detach")
+        log = self.folder("m1") / "keeper.log"
+        self.assertFalse(within(20, lambda: "does not accept these" in log.read_text()), "it has given up")
+
+    def test_a_misspelt_name_is_refused_while_the_catalog_is_stalled(self) -> None:
+        self.up(2)
+        if TRIGGER:
+            self.kill_machines("m1")
+            eventually("it is stalled", lambda: self.status()["problem"])
+        status = self.attempt("forget", "--dir", self.dir, *["m1"] * TRIGGER, "nosuch")[0]
+        self.assertNotEqual(status, 0, "a machine that never was is forgotten")

@@ -1,0 +1,17 @@
+"""What `troth jobs` and `troth status` print."""
+
+import subprocess
+
+from bugs import TRIGGER, BugTest
+from harness import BIN
+
+
+class ListingTest(BugTest):
+    def test_a_list_of_jobs_cuts_no_character_in_half(self) -> None:
+        self.up()
+        word = "измерение" if TRIGGER else "measurement"
+        for lead in ("", "x"):
+            self.wait(self.launch("echo_job", "fail", lead + word * 12), "failed")
+        for command in ("jobs", "status"):
+            printed = subprocess.check_output([BIN / "troth", command, "--dir", self.dir])
+            self.assertNotIn("\ufffd", printed.decode(errors="replace"), "it is not UTF-8")

@@ -1,0 +1,72 @@
+"""Clusters that are large or old."""
+
+import itertools
+import os
+import signal
+import string
+from subprocess import DEVNULL, Popen
+
+from bugs import TRIGGER, BugTest, within
+from harness import BIN, eventually
+from isolation import shell
+
+ISOLATED = True
+
+
+class SizeTest(BugTest):
+    def setUp(self) -> None:
+        super().setUp()
+        shell(f"mount -t tmpfs -o mode=700,size=6g,nr_inodes=4m quick {self.scratch}")
+        self.addCleanup(shell, f"umount --lazy {self.scratch}")
+        (self.scratch / "tmp").mkdir()
+
+    def assert_deletes(self, job: str) -> None:
+        self.troth("delete", job)
+        has_gone = within(10, lambda: not list(self.dir.glob(f"machines/*/kept/*/{job}.*")))
+        self.assertTrue(has_gone, "the deleted job's files stay")
+
+    def test_a_job_is_deleted_beside_very_many_kept_files(self) -> None:
+        endings = itertools.product(string.ascii_letters, repeat=3)
+        names = ["_" + "".join(letters) for letters in itertools.islice(endings, 30_000)]
+        (self.scratch / names[0]).write_text("1")
+        for name in names[1:]:
+            os.link(self.scratch / names[0], self.scratch / name)
+        self.up(2)
+        self.troth("hold", self.launch("pen_pal", "echo", options=("--id", "source")))
+        for index in range(12 if TRIGGER else 2):
+            options = ("--id", f"survey-{index}-".ljust(64, "x"), "--input", "model=@source/model")
+            self.launch("pen_pal", "echo", *names, options=options)
+        self.wait(job := self.launch("pen_pal", "write", "note", "text"))
+        self.assert_deletes(job)
+
+    def test_a_job_is_deleted_after_a_thousand_coordinators(self) -> None:
+        self.up()
+        self.wait(old := self.launch("pen_pal", "write", "note", "text"))
+        self.troth("down")
+        for left in reversed(range(1030 if TRIGGER else 30)):
+            command = [BIN / "troth", "keeper", "--dir", self.folder("m0")]
+            keeper = Popen(command, env=self.environment, stdout=DEVNULL, stderr=DEVNULL)
+            submission = ("submit", "--dir", self.dir, "--id", f"j{left}", *self.scripted("--rounds", 1000))
+            eventually("it is accepted", lambda: self.attempt(*submission)[0] == 0)
+            self.troth("cancel", f"j{left}")
+            self.troth("delete", f"j{left}")
+            if left:
+                keeper.send_signal(signal.SIGINT)
+                keeper.wait()
+        self.assert_deletes(old)
+
+    def test_a_machine_that_returns_drops_very_many_old_copies(self) -> None:
+        def kept(name: str) -> int:
+            return sum(len(os.listdir(folder)) for folder in self.folder(name).glob("kept/*"))
+
+        self.up(3, "--memory", "2G")
+        jobs = [self.launch("pen_pal", "flood", 100_000 if TRIGGER else 1000, 10) for _ in range(4)]
+        for job in jobs:
+            self.assertEqual(self.begin("wait", job).wait(), 0)
+        away = max({"m0", "m1", "m2"} - {self.status()["coordinator"]}, key=kept)
+        self.kill_machines(away)
+        eventually("it is missed", lambda: self.machine(away)["state"] == "down")
+        for job in jobs:
+            self.assertTrue(any(within(60, lambda: self.job(job)["mail_is_safe"]) for _ in range(15)))
+        self.troth("up")
+        self.assertTrue(within(70, lambda: kept(away) < 100), "its old copies stay")
