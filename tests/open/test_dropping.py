@@ -9,26 +9,11 @@ class DroppingTest(BugTest):
         job = self.launch("endless_trials", case, int(TRIGGER))
         self.assertEqual(self.assert_done_within(job, 30_000, "tasks", "the trials run on")["result"], "200")
 
-    def test_a_trial_whose_steps_are_droppable_too_is_dropped(self) -> None:
-        self.assert_ends("nested", machines=1, workers=4)
-
-    def test_a_trial_is_dropped_that_a_coroutine_elsewhere_never_read(self) -> None:
-        self.assert_ends("unread", machines=2, workers=2)
-
-    def test_a_trial_is_dropped_with_the_task_that_awaits_it(self) -> None:
-        self.assert_ends("held", machines=1, workers=2)
-
-    def test_a_stage_that_forms_no_group_is_dropped(self) -> None:
-        self.assert_ends("staged", machines=2, workers=2)
-
     def test_a_trial_whose_future_leaves_a_group_is_dropped(self) -> None:
         self.assert_ends("out_of_group", machines=2, workers=2)
 
     def test_a_trial_whose_future_enters_a_group_is_dropped(self) -> None:
         self.assert_ends("into_group", machines=2, workers=2)
-
-    def test_later_trials_do_not_starve_the_first(self) -> None:
-        self.assert_ends("crowded", machines=2, workers=1)
 
     def test_trials_do_not_starve_the_task_that_checks_them(self) -> None:
         self.assert_ends("checked", machines=2, workers=1)

@@ -1,6 +1,6 @@
 """Open bugs of keepers that start or return. They have fixed ports."""
 
-from bugs import TRIGGER, within
+from bugs import TRIGGER
 from harness import eventually
 from test_founding import KeeperCase
 
@@ -13,19 +13,6 @@ class JoiningTest(KeeperCase):
         address = "127.0.0.1:7012" if TRIGGER else "127.0.0.1:7002"
         self.succeed("keeper", "--dir", self.folder("m2"), "--listen", address, "--detach")
         self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3, "--timeout", 12)
-
-    def test_a_keeper_starts_although_another_cluster_has_its_only_peers_port(self) -> None:
-        for index in range(2):
-            self.keeper(index, machines=2)
-        self.troth("ready", "--machines", 2)
-        self.troth("down")
-        if TRIGGER:
-            self.succeed("credentials", "keys")
-            stranger = ("--dir", "stranger", "--credentials", "keys", "--machines", 1, "--listen", "127.0.0.1:7000")
-            self.succeed("keeper", *stranger, "--detach")
-        self.attempt("keeper", "--dir", self.folder("m1"), "--detach")
-        log = self.folder("m1") / "keeper.log"
-        self.assertFalse(within(20, lambda: "does not accept these" in log.read_text()), "it has given up")
 
     def test_a_misspelt_name_is_refused_while_the_catalog_is_stalled(self) -> None:
         self.up(2)

@@ -20,6 +20,10 @@ class SweepTest(BugTest):
         job = self.sweep(groups=6, steps=50, result_kb=18_000 if TRIGGER else 6000)
         self.assertFalse(self.wait(job)["groups"]["given_up"])
 
+    def test_two_memos_with_one_key_keep_their_groups(self) -> None:
+        self.up(2)
+        self.assertFalse(self.wait(self.launch("twin_groups", 2 if TRIGGER else 3))["groups"]["given_up"])
+
     def test_a_job_whose_groups_have_ended_still_grows(self) -> None:
         self.up(2)
         job = self.sweep(groups=2, marked=TRIGGER, steps=25, wide_rounds=ENDLESS)
