@@ -1,5 +1,6 @@
 // Usage: courier marker NOTES  main() adds numbers up to the line END, and appends each line to NOTES.txt
-//        courier spread        other machines emit the standard input, and throw unless it has a digit
+//        courier spread        other machines emit the standard input
+//        courier steal         the same, but a task takes it from descriptor 0
 //        courier ask           emits "asked", and returns the messages a and b with the standard input
 //        between courier daemon GATE   a detached process can read the standard input until GATE exists
 //        courier copy          a task reads and prints through a copy of descriptor 0
@@ -24,9 +25,12 @@ int copy_of_input = -1;
 std::string text_of(const Bytes& bytes) { return {bytes.data(), bytes.size()}; }
 
 troth::future<void> publish(const std::string& name, const Bytes& input) {
-  troth::future<void> safe = troth::emit(name + "-of-" + std::to_string(input.size()), input);
-  if (text_of(input).find_first_of("0123456789") == std::string::npos) throw troth::user_error("no numbers");
-  return safe;
+  return troth::emit(name + "-of-" + std::to_string(input.size()), input);
+}
+
+Bytes steal() {
+  Bytes byte(1);
+  return read(STDIN_FILENO, byte.mutable_data(), 1) == 1 ? byte : Bytes();
 }
 
 bool use_copy() {
@@ -70,8 +74,8 @@ troth::task<troth::report> root(std::vector<std::string> words) {
     co_await troth::emit("asked", mode);
     report.text = text_of(co_await troth::receive("a"));
   }
-  const troth::future<Bytes> input = troth::standard_input();
-  for (unsigned machine = 1; mode == "spread" && machine < 3; ++machine) {
+  const troth::future<Bytes> input = mode == "steal" ? troth::spawn<steal>() : troth::standard_input();
+  for (unsigned machine = 1; (mode == "spread" || mode == "steal") && machine < 3; ++machine) {
     (void)troth::spawn<publish>({.place = troth::on_machine(machine), .pinned = true},
                                 std::to_string(machine), input);
   }

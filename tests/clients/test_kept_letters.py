@@ -79,6 +79,26 @@ class ResumeTest(CourierCase):
         self.stop_after("go", self.begin(*steps)[0])
         self.assertEqual(self.finish(*steps).returncode, 0)
 
+    def test_a_changed_library_is_named_although_files_were_emitted(self) -> None:
+        library = shutil.copy(COURIER.parent / "seed_1/libseed.so", self.scratch)
+        job = (*RESUME, "--env", f"LD_PRELOAD={library}", "--", COURIER, "script", "x=1", "go")
+        self.stop_after("x", self.start_run(*job)[0])
+        shutil.copy(COURIER.parent / "seed_2/libseed.so", library)
+        self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
+
+    def test_the_work_stays_until_the_user_has_the_result(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        steps = ("x=1", "go", "r:2")
+        (self.out / "r/in-the-way").mkdir(parents=True)
+        run, job = self.begin(*steps)
+        eventually("it commits", lambda: list(self.scratch.glob("saved/*/*/*/*/committed")))
+        self.tell_last(job, "go")
+        self.assertEqual(self.end_of(run).returncode, 1)
+        shutil.rmtree(self.out)
+        ended = self.execute(TROTH, "run", *SMALL, "--out", self.out, *RESUME, "--", COURIER, "script", *steps)
+        self.assertIn("resuming from", ended.stderr)
+        self.assertEqual((ended.returncode, texts_in(self.out)), (0, {"x": "1", "r": "2"}))
+
 
 class RunTest(CourierCase):
     def test_asking_for_the_standard_input_drops_no_message(self) -> None:
@@ -109,6 +129,12 @@ class RunTest(CourierCase):
         (self.out / "mesh").write_text("input")
         ended = self.execute(TROTH, "run", *SMALL, "--out", self.out, "--input", "out/mesh", "--",
                              COURIER, "script", "mesh=first", "mesh.result:second")
+        self.assertEqual((ended.returncode, set(texts_in(self.out).values())), (1, {"input", "first", "second"}))
+
+    def test_nor_does_a_later_emitted_file(self) -> None:
+        (self.out / "mesh").write_text("input")
+        ended = self.execute(TROTH, "run", *SMALL, "--out", self.out, "--input", "out/mesh", "--",
+                             COURIER, "script", "mesh=first", "mesh.result=second")
         self.assertEqual((ended.returncode, set(texts_in(self.out).values())), (1, {"input", "first", "second"}))
 
     def test_a_run_that_will_resume_prints_what_its_tasks_did(self) -> None:

@@ -31,6 +31,11 @@ class UnsentTest(CourierCase):
 
 
 class OtherReadersTest(CourierCase):
+    def test_nothing_is_emitted_from_what_a_task_has_read_for_itself(self) -> None:
+        ended = self.execute(*RUN, "--machines", 3, "--out", self.out, "--stdin", COURIER, "steal", input="12")
+        self.assertIn("was read after troth::run had begun", ended.stderr)
+        self.assertEqual(texts_in(self.out), {})
+
     def test_a_detached_process_takes_nothing_in_silence(self) -> None:
         ended = self.execute(COURIER, "daemon", self.release_file, input="1 2 3")
         self.assertEqual((ended.returncode, ended.stdout), (1, ""))

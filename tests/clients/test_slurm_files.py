@@ -48,3 +48,10 @@ class StepTest(SlurmTest):
     def test_a_step_may_run_several_jobs_in_turn(self) -> None:
         step = self.ada(f"{SRUN} --nodes=3 sh -ec 'for n in a b c; do {RUN} --out out ./courier script $n:$n; done'")
         self.assertEqual((step.returncode, texts_in(self.home / "out")), (0, {name: name for name in "abc"}))
+
+    def test_each_keeper_is_told_the_memory_of_its_own_step(self) -> None:
+        shutil.copy(COURIER.with_name("echo_job"), self.home)
+        shown = "--keeper-env SLURM_MEM_PER_NODE -- ./echo_job variable SLURM_MEM_PER_NODE"
+        for allocation, step in (("-N2 --exclusive --mem=0", "--mem=700"), ("--mem=2500 : --mem=700", "--het-group=1")):
+            ended = self.ada(f"salloc {allocation} {SRUN} {step} {RUN} {shown}")
+            self.assertEqual(ended.stdout, "700\n", ended.stderr)

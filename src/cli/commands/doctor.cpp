@@ -6,6 +6,7 @@
 #include "cli/launch/host.hpp"
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/launch/slurm.hpp"
+#include "cli/launch/slurm_memory.hpp"
 #include "cli/options.hpp"
 #include "control/plain_dial.hpp"
 
@@ -126,7 +127,7 @@ void check_cluster(const fs::path& dir, std::vector<Finding>& findings) {
 int run_doctor(const ClusterOptions& options) {
   const fs::path dir = fs::absolute(options.dir.empty() ? fs::temp_directory_path() : options.dir);
   const fs::path disk = options.disk.empty() ? dir : fs::path(options.disk);
-  if (in_slurm_job()) export_slurm_limits();
+  if (in_slurm_job()) export_memory_limit(ask_memory_limits());
   Report report;
   if (options.hosts.empty()) {
     Json settings = options.settings;

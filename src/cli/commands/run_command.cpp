@@ -11,6 +11,7 @@
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/launch/resume.hpp"
 #include "cli/launch/slurm.hpp"
+#include "cli/launch/slurm_memory.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
@@ -207,7 +208,7 @@ int run(RunOptions& options) {
   prepare_to_resume(options.job);
   Parcel parcel = wrap(options.job);
   if (!options.out.empty()) require_writable(options.out);
-  if (in_slurm) export_slurm_limits();
+  if (in_slurm) export_memory_limit(ask_memory_limits());
   OwnCluster cluster(options, checkpoints);
   const fs::path job_folder = in_slurm ? make_slurm_job_folder(options.out, options.cluster.dir) : "";
   Client client(cluster.dir());

@@ -1,8 +1,5 @@
 #include "cli/launch/slurm.hpp"
 
-#include <cmath>
-#include <regex>
-
 #include "cli/commands/checkup.hpp"
 #include "cli/launch/host.hpp"
 #include "cli/launch/job_folder.hpp"
@@ -12,6 +9,7 @@
 #include "cli/launch/resume.hpp"
 #include "cli/launch/slurm_allocation.hpp"
 #include "cli/launch/slurm_meeting.hpp"
+#include "cli/launch/slurm_memory.hpp"
 #include "cli/launch/standard_input.hpp"
 
 namespace troth::cli {
@@ -48,29 +46,6 @@ void warn_of_unused_cores() {
          allocated);
 }
 
-using Variables = std::map<std::string, std::string>;
-
-// sbatch exports what base/limits.hpp reads, but an srun that makes its own allocation does not.
-Variables missing_memory_limit() {
-  if (!slurm_variable("SLURM_MEM_PER_NODE").empty() || !slurm_variable("SLURM_MEM_PER_CPU").empty())
-    return {};
-  static const std::regex limit(R"(MinMemory(Node|CPU)=([0-9.]+)([MGT]))");
-  for (const std::string& word : ask_slurm({"scontrol", "show", "job", slurm_variable("SLURM_JOB_ID")})) {
-    std::smatch found;
-    if (!std::regex_match(word, found, limit)) continue;
-    const auto power = static_cast<int>(std::string_view("MGT").find(found.str(3)));
-    return {{found[1] == "Node" ? "SLURM_MEM_PER_NODE" : "SLURM_MEM_PER_CPU",
-             std::to_string(std::llround(std::ldexp(std::stod(found[2]), 10 * power)))}};
-  }
-  return {};
-}
-
-// Requires: no other thread uses the environment.
-void export_all(const Variables& variables) {
-  for (const auto& [name, value] : variables)
-    ::setenv(name.c_str(), value.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
-}
-
 // srun gives every task the standard input, and stalls it for all unless each reads it.
 void discard_standard_input() {
   keeper::in_background([] {
@@ -100,7 +75,7 @@ struct StepPlan {
   std::string job_folder;
   std::string checkpoints;  // "" unless they outlive the allocation
   Names nodes;              // by task
-  Variables limits;
+  MemoryLimits limits;
   HostOrder order;
 };
 TROTH_JSON(StepPlan, job, job_folder, checkpoints, nodes, limits, order)
@@ -225,7 +200,7 @@ class Task {
     if (standard_input_kind() == InputKind::whole) job.reads_standard_input = true;
     Parcel& parcel = parcel_.emplace(wrap(job));
     plan_.job = parcel.submission.id;
-    plan_.limits = missing_memory_limit();
+    plan_.limits = ask_memory_limits();
     plan_.order.credentials = credentials_in(meeting_.folder()).pack();
     require_fit(lease_.dir(), cluster_.settings, step_.tasks);
     plan_.job_folder = make_slurm_job_folder(out_, cluster_.dir);
@@ -250,7 +225,7 @@ class Task {
 
   // Returns the keeper's address.
   std::string start_machine(const std::string& hint) {
-    export_all(plan_.limits);
+    export_memory_limit(plan_.limits);
     HostOrder order = plan_.order;
     order.name = step_.node;
     order.settings["failure_domain"] = cluster_.settings.value("failure_domain", nearest_switch());
@@ -379,8 +354,6 @@ std::optional<SlurmStep> current_slurm_step() {
 }
 
 bool in_slurm_job() { return !slurm_variable("SLURM_JOB_ID").empty(); }
-
-void export_slurm_limits() { export_all(missing_memory_limit()); }
 
 fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
   const std::string step = slurm_variable("SLURM_STEP_ID");

@@ -24,9 +24,6 @@ struct SlurmStep {
 
 [[nodiscard]] bool in_slurm_job();
 
-// Lets the keepers that start from now on know the memory that Slurm has allotted.
-void export_slurm_limits();
-
 // Makes the folder of job_folder.hpp: in `out`, or if that is empty here, or if that cannot be in `dir`.
 [[nodiscard]] fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir);
 
