@@ -238,6 +238,7 @@ struct JobRecord {
   std::string ungrouped;         // why it has none any longer, or ""
   bool places_inputs =
       false;  // large ones stay on their holders, which a program of an earlier release cannot bear
+  std::uint64_t undone_tasks = 0;            // just past where it last went back for its histories
   double watched_since = 0;                  // by the Turn; or 0
   std::set<std::string> out_writers;         // see Delivery
   std::string accepted_by_copy;              // see name_of_copy()
@@ -248,7 +249,7 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
            start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
-           exit_sites, out_writers, accepted_by_copy, watched_since)
+           exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

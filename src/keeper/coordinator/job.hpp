@@ -253,7 +253,6 @@ class Job {
   unsigned searches_ = 0;                      // for the rest of it, during that wait
   unsigned spoilt_moves_ =
       0;  // attempts since the last checkpoint that were given parts, and found one damaged
-  std::uint64_t undone_tasks_ = 0;  // just past where it last went back for its histories
   Instant not_before_;
   std::string waiting_;
   Names waits_for_;                       // jobs

@@ -368,12 +368,12 @@ bool Job::should_regain_histories() const {
   return current_->tally.histories_would_fit && !current_->tally.histories_would_not_fit &&
          !current_->on_trial &&
          now() < std::max(current_->began, current_->committed_at) + most_undone_for_histories &&
-         record_.checkpoint_effort.tasks >= undone_tasks_;
+         record_.checkpoint_effort.tasks >= record_.undone_tasks;
 }
 
 void Job::settle_checkpoint() {
   if (should_regain_histories()) {
-    undone_tasks_ = current_->progress.total().tasks + 1;
+    record_.undone_tasks = current_->progress.total().tasks + 1;
     return stop("a disk has room again for histories that it refused, so the job goes back to save them");
   }
   const Tally& tally = current_->tally;

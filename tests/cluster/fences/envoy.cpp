@@ -1,10 +1,10 @@
-// Usage: envoy reply             emits "early", and returns the message "load" as its text and its file
-// "late"
-//        envoy vouch WAY GATE    once GATE exists, the last machine says whether its program is sound
-//        envoy fit WAY FOLDER    the first and last machines open FOLDER/0/libfit.so and FOLDER/1/libfit.so
-//        envoy sheaf COUNT       returns that many files with long names
-//        envoy perish            its one task kills its node after a while
-//        envoy stamp GATE        its root differs at each run, and it ends once GATE exists
+// Usage: envoy reply           emits "early", and returns the message "load" as its text and its file "late"
+//        envoy ponder GATE     after the message "begin", a group reads "load", and returns it once GATE
+//        exists envoy vouch WAY GATE  once GATE exists, the last machine says whether its program is sound
+//        envoy fit WAY FOLDER  the first machine opens FOLDER/0/libfit.so, and the last FOLDER/1/libfit.so
+//        envoy sheaf COUNT     returns that many files with long names
+//        envoy perish          its one task kills its node after a while
+//        envoy stamp GATE      its root differs at each run, and it ends once GATE exists
 // WAY is "task" or "group", and says which of those emits the outcome as "word".
 #include <dlfcn.h>
 
@@ -61,6 +61,12 @@ void perish() {
 
 bool is_open_for(const Bytes& /*stamp*/, const std::string& gate) { return is_open(gate); }
 
+troth::task<std::string> ponder(std::string gate) {
+  const Bytes load = co_await troth::receive("load");
+  co_await troth::spawn<vouch>(gate);
+  co_return std::string(load.begin(), load.end());
+}
+
 troth::task<troth::report> root(std::vector<std::string> words) {
   troth::report report;
   if (const std::string mode = words.at(0); mode == "reply") {
@@ -72,6 +78,10 @@ troth::task<troth::report> root(std::vector<std::string> words) {
       const std::string name(245, '\1');  // each takes six bytes in JSON
       report.files.push_back({name + std::to_string(index), Bytes(0)});
     }
+  } else if (mode == "ponder") {
+    co_await troth::receive("begin");
+    troth::spawn<rest>({.team = troth::part(1, 2), .group = true});
+    report.text = co_await troth::spawn<ponder>({.team = troth::part(0, 2), .group = true}, words.at(1));
   } else if (mode == "perish") {
     co_await troth::spawn<perish>();
   } else if (mode == "stamp") {

@@ -5,6 +5,7 @@ import os
 import pathlib
 import shutil
 import signal
+import subprocess
 
 from envoys import EnvoyCase, contents
 from harness import eventually
@@ -89,14 +90,33 @@ class PastTest(EnvoyCase):
         self.troth("down")
         self.assertEqual(self.troth("result", error.split()[-1]), "monday\n")
 
+    def test_a_group_does_not_go_on_from_a_message_that_the_catalog_has_lost(self) -> None:
+        self.up(2)
+        job = self.envoy("ponder", self.release_file, options=("--env", "TROTH_CHECKPOINT_MS=100"))
+        self.await_checkpoint(job)
+        self.troth("hold", job)
+        self.tell(job, "begin", "")
+        self.begin_held(job)
+        self.tell(job, "load", "monday")
+        eventually("the group has read it", self.release_file.with_suffix(".reached").exists)
+        before = eventually("groups are counted", lambda: self.job(job)["groups"])["checkpoints"]
+        eventually("it has saved that", lambda: self.job(job)["groups"]["checkpoints"] > before + 5)
+        self.troth("down")
+        shutil.copytree(self.scratch / "first", self.dir, dirs_exist_ok=True)
+        self.troth("up")
+        self.tell(job, "load", "tuesday")
+        self.release()
+        self.troth("resume", job)
+        self.assertEqual(self.wait(job)["result"], "tuesday")
+
     def test_a_stopped_cluster_gives_no_file_that_the_catalog_never_had(self) -> None:
         self.up(3)
         job = self.envoy("vouch", "task", self.release_file)
         eventually("the task has begun", self.release_file.with_suffix(".reached").exists)
         self.await_checkpoint(job)
-        for pid in self.processes():
-            if pathlib.Path(f"/proc/{pid}/comm").read_text() == "etcd\n":
-                os.kill(pid, signal.SIGSTOP)
+        keepers = ",".join(str(machine["keeper_pid"]) for machine in self.status()["machines"])
+        for pid in subprocess.check_output(["pgrep", "-x", "-P", keepers, "etcd"]).split():
+            os.kill(int(pid), signal.SIGSTOP)
         self.release()
 
         def is_word(file: pathlib.Path) -> bool:
