@@ -32,10 +32,11 @@ struct SavedPart {
   // Not 0 in a salvaged part, which may stand in for the domain's part of that checkpoint. It is never
   // copied.
   std::int64_t base_epoch = 0;
-  std::uint64_t memory_bytes = 0;  // that loading it takes; 0 if the program does not say
+  std::uint64_t memory_bytes = 0;                  // that loading it takes; 0 if the program does not say
+  std::pair<std::size_t, std::string> messages{};  // see MessageMark
 };
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
-           memory_bytes)
+           memory_bytes, messages)
 
 // A file that an earlier part has, and a new one needs too, is gone or has another size.
 class DamagedFile : public std::runtime_error {

@@ -61,6 +61,12 @@ bool outranks(const Verdict& verdict, const Verdict& other) {
          (other.trouble == Trouble::none || verdict.trouble < other.trouble);
 }
 
+void drop_parts_of_another_past(MailCarrier& carrier, std::vector<SavedPart>& parts) try {
+  std::erase_if(parts, [&](const SavedPart& part) { return !carrier.has_messages(part.messages); });
+} catch (const std::exception&) {
+  parts.clear();
+}
+
 // What no second try on this machine can cure counts against the job, if it happens on the others too.
 Verdict verdict_on_start(const std::system_error& error) {
   const std::error_code code = error.code();
@@ -109,8 +115,11 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
     };
     const std::shared_ptr<Prepared> prepared(new Prepared(take_stock(machine, order, working)), release);
     if (!working || prepared->verdict.trouble != Trouble::none) return then(prepared);
-    in_background([&machine, submission = order.submission, suppliers, over, prepared, then] {
-      fetch_files(machine, submission, suppliers, *over, *prepared);
+    in_background([&machine, order, suppliers, over, prepared, then] {
+      fetch_files(machine, order.submission, suppliers, *over, *prepared);
+      MailCarrier carrier(machine, {.job = job_of(order.submission.id), .life = order.life, .over = over});
+      drop_parts_of_another_past(carrier, prepared->salvaged);
+      if (!order.bundles.empty()) drop_parts_of_another_past(carrier, prepared->parts);
       then(prepared);
     });
   });

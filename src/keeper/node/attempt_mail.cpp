@@ -67,6 +67,7 @@ void AttemptMail::watch() {
 void AttemptMail::on_messages(const Json& answer) {
   for (const Letter& letter : answer.at("letters").get<std::vector<Letter>>()) {
     sent_[letter.name] = letter;
+    extend_mark(mark_, letter);
     while (const auto asked = unsent_.extract(letter.name))
       fetches_.emplace_back(asked.mapped()).letter = letter;
   }

@@ -23,6 +23,7 @@ class AttemptMail {
   void take(std::uint32_t domain, const std::vector<launch::MailRequest>& requests);
   // For `status`, or "".
   [[nodiscard]] std::string note() const;
+  [[nodiscard]] const MessageMark& mark() const { return mark_; }
 
  private:
   // Each of these three has one thread at most.
@@ -38,6 +39,7 @@ class AttemptMail {
   std::deque<Errand> files_;
   std::deque<Errand> fetches_;
   std::map<std::string, Letter> sent_;
+  MessageMark mark_;  // of those
   std::multimap<std::string, Errand> unsent_;
   std::vector<Errand> untold_;  // that they are unsent
   std::string delay_;           // of the files

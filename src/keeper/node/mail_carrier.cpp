@@ -111,6 +111,26 @@ std::optional<Json> MailCarrier::await_messages(std::size_t seen) {
   return ask_coordinator("letters", {{"emitted", false}, {"after", seen}});
 }
 
+void extend_mark(MessageMark& mark, const Letter& next) {
+  Checksum digest;
+  digest.add(mark.second + next.blob.hash);
+  mark = {mark.first + 1, digest.blob().hash};
+}
+
+bool MailCarrier::has_messages(const MessageMark& mark) {
+  MessageMark own;
+  while (own.first < mark.first) {
+    const std::optional<Json> answer =
+        ask_coordinator("letters", {{"emitted", false}, {"after", own.first}, {"at_once", true}});
+    if (!answer) throw std::runtime_error("the attempt is over");
+    if (answer->at("count") < mark.first) return false;
+    for (const Letter& letter : answer->at("letters").get<std::vector<Letter>>()) {
+      if (own.first < mark.first) extend_mark(own, letter);
+    }
+  }
+  return own == mark;
+}
+
 ResultMail MailCarrier::list_all() {
   ResultMail mail;
   for (const bool is_emitted : {false, true}) {

@@ -15,6 +15,12 @@ struct Errand {
   Letter letter;
 };
 
+// A count of a job's first messages, and their digest. The catalog names neither a group's checkpoint nor a
+// salvaged part, and may go back to before a message that they hold. So each has the mark of those that it
+// may.
+using MessageMark = std::pair<std::size_t, std::string>;
+void extend_mark(MessageMark& mark, const Letter& next);
+
 class MailCarrier {
  public:
   struct Charge {
@@ -32,7 +38,8 @@ class MailCarrier {
   [[nodiscard]] Verdict fetch(Errand message);
   // The coordinator's answer for the messages after the first `seen`. None once the attempt is over.
   [[nodiscard]] std::optional<Json> await_messages(std::size_t seen);
-  // Of all the job's attempts. Throws once this one is over.
+  // These two are of all the job's attempts, and throw once this one is over.
+  [[nodiscard]] bool has_messages(const MessageMark& mark);
   [[nodiscard]] ResultMail list_all();
 
  private:

@@ -17,7 +17,7 @@ class LongListTest(EnvoyCase, CallerCase):
         quotes = '"' * 120_000
         for _ in range(75):
             job = self.envoy("stamp", self.release_file, quotes, quotes)
-            request = {"type": "wait", "format": 1, "job": job, "at_once": True}
+            request = {"type": "wait", "format": 5, "job": job, "at_once": True}
             eventually("it has begun", lambda: self.call(self.address(), request)["attempts"])
             self.troth("hold", job)
         self.kill_machines("m1")
