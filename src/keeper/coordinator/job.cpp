@@ -174,6 +174,7 @@ void Job::advance(const Tallies& tallies) {
   }
   if (!current_ && root_at_ && now() > missed_at_ + Placement::longest_idle_claim) placement_.step_aside();
   if (has_ended(record_.state)) return;
+  if (!current_) restarts_.note_waiting(now());
   if (!current_) return shelter_checkpoint();
   if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) {
     current_->tally = with_spent_of(current_->tally, own->second);

@@ -18,6 +18,7 @@ constexpr Duration bench_for_broken_links = 10s;
 constexpr unsigned max_bad_files = 3;        // on one machine, before it counts as unfit
 constexpr std::uint32_t prompt_retries = 3;  // after nodes die
 constexpr Duration retry_step = 50ms;
+constexpr Duration longest_wait_for_others = 3s;
 
 Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures, 7U)) - 1); }
 
@@ -38,7 +39,14 @@ void RestartPolicy::note_checkpoint() {
 std::string RestartPolicy::judge_stillness(const launch::Stillness& seen, Instant now) {
   std::string reason = stuck_.judge(seen, stirred_at_, now);
   placement_.shun(stuck_.shunned(now));
+  judged_at_ = now;
   return reason;
+}
+
+void RestartPolicy::note_waiting(Instant now) {
+  if (now < judged_at_ + longest_wait_for_others) return;
+  stuck_.forget_machines();
+  placement_.shun({});
 }
 
 RestartPolicy::Decision RestartPolicy::decide(const Facts& facts) {

@@ -65,6 +65,9 @@ class RestartPolicy {
   [[nodiscard]] Decision decide(const Facts& facts);
   // As StuckWatch::judge().
   [[nodiscard]] std::string judge_stillness(const launch::Stillness& seen, Instant now);
+  // The job has no attempt. It does not wait long for others, to do without a machine on which a task was
+  // stuck.
+  void note_waiting(Instant now);
   void note_attempt() { complained_at_.reset(); }
   void note_checkpoint();
   [[nodiscard]] bool has_had_false_start() const { return false_starts_ > 0; }
@@ -83,6 +86,7 @@ class RestartPolicy {
   Placement& placement_;
   StuckWatch stuck_;
   Instant stirred_at_;
+  Instant judged_at_;
   std::optional<Instant> complained_at_;  // in this attempt
   std::vector<Complaint> complaints_;     // the latest few, of earlier ones
   unsigned false_starts_ = 0;             // attempts in a row that a machine was unfit for

@@ -5,20 +5,27 @@
 
 #include <csignal>
 
+#include "base/family.hpp"
 #include "control/connection.hpp"
 
 namespace troth::keeper {
 
 namespace {
 
-void wait_for_group(int leader) {
+// It also kills those that have left the group, each of which leaves its own children to the keeper.
+void wait_for_family(int leader) {
   while (::waitpid(-leader, nullptr, 0) > 0 || errno == EINTR) {
+  }
+  for (std::vector<pid_t> orphans; !(orphans = orphans_of_family(leader, ::getpid())).empty();) {
+    for (const pid_t orphan : orphans) ::kill(orphan, SIGKILL);
+    for (const pid_t orphan : orphans) ::waitpid(orphan, nullptr, 0);
   }
 }
 
 }  // namespace
 
 void ProcessGroups::add(int leader) {
+  found_family(leader);
   const std::lock_guard lock(mutex_);
   leaders_.insert(leader);
 }
@@ -34,17 +41,21 @@ int ProcessGroups::reap(int leader) {
   ::waitpid(leader, &status, 0);
   // The keeper is a subreaper, so the leader's children are now its own.
   reaper_.post([this, leader] {
-    wait_for_group(leader);
+    wait_for_family(leader);
     const std::lock_guard lock(mutex_);
     leaders_.erase(leader);
   });
   return status;
 }
 
+void ProcessGroups::tell_domains(const Json& message) const {
+  for (const DomainProcess* const domain : domains_) domain->send(message);
+}
+
 void ProcessGroups::end_all() {
   const std::lock_guard lock(mutex_);
   for (const int leader : leaders_) ::kill(-leader, SIGKILL);
-  for (const int leader : std::exchange(leaders_, {})) wait_for_group(leader);
+  for (const int leader : std::exchange(leaders_, {})) wait_for_family(leader);
 }
 
 struct DomainProcess::State : std::enable_shared_from_this<State> {
@@ -121,6 +132,7 @@ DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started,
     : groups_(groups),
       pid_(started.pid),
       state_(std::make_shared<State>(loop, std::move(events), started.control.get())) {
+  groups.domains_.insert(this);
   loop.watch(std::move(started.control), [state = state_](int) {
     if (state->drain()) return true;
     state->control = -1;
@@ -136,6 +148,7 @@ DomainProcess::DomainProcess(Loop& loop, ProcessGroups& groups, Started started,
 }
 
 DomainProcess::~DomainProcess() {
+  groups_.domains_.erase(this);
   state_->dismissed = true;
   groups_.kill(pid_);
 }

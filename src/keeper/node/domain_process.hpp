@@ -7,6 +7,8 @@
 
 namespace troth::keeper {
 
+class DomainProcess;
+
 // Every process group that the keeper has started and not yet reaped.
 class ProcessGroups {
  public:
@@ -16,8 +18,13 @@ class ProcessGroups {
   // Does nothing if the group has been reaped, since its id may belong to another by then.
   void kill(int leader);
   void end_all();
+  // For the loop's thread.
+  void tell_domains(const Json& message) const;
 
  private:
+  friend DomainProcess;
+
+  std::set<const DomainProcess*> domains_;
   std::mutex mutex_;
   std::set<int> leaders_;
   SerialQueue reaper_;
