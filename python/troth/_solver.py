@@ -1,6 +1,7 @@
 """The client of a job that serves solves."""
 
 import contextlib
+import dataclasses
 import struct
 import threading
 import time
@@ -46,6 +47,16 @@ def as_doubles(columns: "NDArray[Any]", dtype: "DTypeLike") -> "NDArray[Any]":
     return doubles
 
 
+@dataclasses.dataclass
+class Use:
+    """What the Solvers of one job share."""
+
+    lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
+    last: float = dataclasses.field(default_factory=time.monotonic)
+    may_be_held: bool = False  # a hold that failed may have arrived
+    is_held: bool = False
+
+
 class Solver:
     """A factored matrix, in a job that calls `hmatrix::serve`. This waits until it can solve.
 
@@ -58,11 +69,9 @@ class Solver:
 
         self.job = job
         self.error = 0.0  # a bound on the relative error of the last result's worst column
-        self._lock = threading.Lock()
         self._sent = 0
         self._unconfirmed: bytes | None = None
-        self._has_given_way = False
-        self._used_at = time.monotonic()
+        self._use: Use = next((other._use for other in solvers_of(job._link) if other.job.id == job.id), Use())
         open_solvers[self] = None
         try:
             with self._turn():
@@ -126,8 +135,6 @@ class Solver:
         dtype = numpy.dtype("<c16") if given.dtype.kind == "c" else self.dtype
         entries = as_doubles(columns, dtype).tobytes("F")
         with self._turn():
-            if self._sent + (self._unconfirmed is not None) >= self.max_calls:
-                raise Refused(f"this Solver is at its limit of {self.max_calls} calls; close it and start another")
             self._send(HEAD.pack(verb, dtype.itemsize, *columns.shape, 0) + entries)
             answer = self._answer()
         is_refused, _, _, _, error = HEAD.unpack_from(answer)
@@ -138,40 +145,51 @@ class Solver:
 
     @contextlib.contextmanager
     def _turn(self) -> Iterator[None]:
-        with self._lock:
+        with self._use.lock:
             try:
                 open_solvers.move_to_end(self)
             except KeyError:
                 raise Closed("this Solver has been closed, or its Cluster has been shut down") from None
-            if self._has_given_way:
+            if self._use.may_be_held:
                 self.job.resume()
-                self._has_given_way = False
+                self._use.may_be_held = self._use.is_held = False
             yield
-            self._used_at = time.monotonic()
+            self._use.last = time.monotonic()
 
     def _send(self, request: bytes) -> None:
         # One that was interrupted may have arrived, so no other can have its number.
         for each in [request] if self._unconfirmed is None else [self._unconfirmed, request]:
             self._unconfirmed = each
-            try:
-                self.job.send(f"request-{self._sent + 1}", each)
-            except Refused:
-                self._unconfirmed = None
-                raise
+            while not self._offer(each):
+                self._sent += 1
             self._sent, self._unconfirmed = self._sent + 1, None
+
+    def _offer(self, request: bytes) -> bool:
+        """False if the next number is taken, as by an earlier run of a script that names its job."""
+        try:
+            if request and self._sent >= self.max_calls:
+                raise Refused(f"this Solver is at its limit of {self.max_calls} calls; close it and start another")
+            self.job.send(f"request-{self._sent + 1}", request)
+        except Refused as refusal:
+            if "has been sent already" in str(refusal):
+                return False
+            self._unconfirmed = None
+            raise
+        return True
 
     def _answer(self) -> bytes:
         return self.job.read(f"answer-{self._sent}")
 
     def _give_way(self) -> bool:
-        if not self._lock.acquire(blocking=False):
+        if not self._use.lock.acquire(blocking=False):
             return False
         try:
-            if self._has_given_way or self.job.done() or time.monotonic() < self._used_at + IDLE_SECONDS:
+            if self._use.is_held or self.job.done() or time.monotonic() < self._use.last + IDLE_SECONDS:
                 return False
-            self._has_given_way = True
+            self._use.may_be_held = True
             with contextlib.suppress(Error):
                 self.job.hold()
+                self._use.is_held = True
             return True
         finally:
-            self._lock.release()
+            self._use.lock.release()

@@ -136,6 +136,22 @@ class ServiceTest(SolverTest):
             self.assertRaisesRegex(troth.Refused, "746 Hz is inaccurate", call, np.ones(512))
             self.assertTrue(call(lu.centres[:, 2]).any())
 
+    def test_solvers_of_one_named_job_take_turns_though_it_gives_way(self):
+        cluster = self.cluster()
+        one = troth.bem.factor(cluster, seafloor=300, id="bay")
+        first = one.solve(np.ones(300))
+        again = troth.bem.factor(cluster, seafloor=300, id="bay")
+        cluster.submit("troth-bem", "--seafloor=9").result(PATIENCE_SECONDS)
+        for solver, scale in ((again, 2), (one, 4), (again, 8)):
+            np.testing.assert_array_equal(solver.solve(np.full(300, scale)), scale * first)
+
+    def test_a_hold_that_failed_is_tried_again(self):
+        cluster = self.cluster()
+        lu = troth.bem.factor(cluster, seafloor=300)
+        with mock.patch.object(lu.job, "hold", wraps=lu.job.hold, side_effect=[troth.Error("lost"), mock.DEFAULT]):
+            cluster.submit("troth-bem", "--seafloor=9").result(PATIENCE_SECONDS)
+        self.assertTrue(lu.solve(np.ones(300)).any())
+
     def test_idle_solvers_make_way_for_other_jobs_and_for_a_shutdown(self):
         with self.cluster() as cluster:
             one = troth.bem.factor(cluster, seafloor=300)
