@@ -12,7 +12,9 @@ namespace {
 using By = Remarks::By;
 
 bool has_letters(std::string_view text) {
-  return std::ranges::any_of(lower_case(text), [](char c) { return c >= 'a' && c <= 'z'; });
+  return std::ranges::any_of(lower_case(text), [](char c) {
+    return (c >= 'a' && c <= 'z') || static_cast<unsigned char>(c) >= 0x80;
+  });
 }
 
 bool matches(const Line& line, const std::regex& pattern) {
@@ -37,6 +39,7 @@ bool rescales(const Line& line) {
       R"(\+?(?!1(\.0*)?([^0-9.,e/]|,(?![0-9])|$))-?\.?[0-9]|)"
       R"((offset|shifted)[ =:a-z]{1,8}[-+]?[0.,]*[1-9]|)"
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
+      R"(\b10+ ?([*x]|times) (z|depths?|elevations?|heights?)\b|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
       R"(([,:=] ?|\b[xyz]_|\bin )in\.? ?$|)"
       R"((?!(kilo|centi|milli|deci)met(er|re)s?\b)(kilo|[czs]ent[^ ]{1,2}|mil[^ ]{1,2}|d[^ ]{1,2}[czs][^ ]{1,2})m[^ ]{1,2}te?r)",

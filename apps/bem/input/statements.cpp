@@ -21,14 +21,16 @@ constexpr std::string_view foreign_units =
     "einheit maßeinheit masseinheit enhet enhed eenhe unité unità unidad yksik jednost единиц Единиц 単位 "
     "单位";
 constexpr std::string_view scales =
-    "scal skal schaal escala échelle Échelle echelle maßstab massstab faktor "
-    "facteur fattore multipli divisor gain";
-constexpr std::string_view other_quantities = " vertical values lengths xy xyz ";
-// What a survey is called, so that a place's name may follow.
-constexpr std::string_view survey_words = " soundings bathymetry bathy topography seafloor seabed grid ";
+    "scale scala scaling skal schaal escala échelle Échelle echelle maßstab massstab faktor "
+    "facteur fattore multipli divisor";
+constexpr std::string_view other_quantities = " vertical values measurements lengths xy xyz ";
+// Anything may follow these, such as the name of a place.
+constexpr std::string_view loose_quantities =
+    " soundings bathymetry bathy topography seafloor seabed grid position positions values xyz measurements ";
 // Words and endings that no unit has.
 constexpr std::string_view plain_words =
-    " a all and are as ascii cartesian copy csv demo dense dgps draft east example field file first float "
+    " a across along average columns deepest median order rows shoalest all and are as ascii cartesian copy "
+    "csv demo dense dgps draft east example field file first float "
     "fixed full gnss "
     "gps here is laser last lat lidar list map max metric min mixed new no none north old only part radar "
     "rtk sample "
@@ -46,6 +48,8 @@ struct Token {
   }
   [[nodiscard]] bool is_number() const { return word[0] >= '0' && word[0] <= '9'; }
   [[nodiscard]] bool has_capital() const { return written != word; }
+  [[nodiscard]] bool is_in_capitals() const { return written.back() != word.back(); }
+  [[nodiscard]] bool is_a_name() const { return has_capital() && !is_in_capitals(); }
 };
 
 std::vector<Token> tokens_of(std::string_view text) {
@@ -92,13 +96,16 @@ bool says_unit(const std::string& word) {
   return std::regex_match(word, pattern) || starts_as(foreign_units, word);
 }
 
+// An abbreviation or a plural.
+bool is_shaped_like_a_unit(const std::string& word) {
+  return word.find_first_of("aeiouy") == std::string::npos || (word.ends_with('s') && !word.ends_with("ss"));
+}
+
 // Whether the tokens after a quantity, up to the next mark, are a unit that is not known.
 bool holds_unknown_unit(const Token& quantity, std::span<const Token> rest) {
-  const bool is_foreign = starts_as(foreign_quantities, quantity.word);
   const bool after_in = rest.size() > 1 && is_among(" in en em i w в ", rest[0].word);
   const bool in_brackets = rest[0].follows("([{<");
-  const bool is_suffix = rest.size() == 1 && rest[0].follows(",_/-");
-  if (!(after_in && is_foreign) && !in_brackets && !rest[0].follows(":=") && !is_suffix) return false;
+  const bool after_mark = rest[0].follows(rest.size() == 1 ? ":=,_/-" : ":=");
   if (after_in) rest = rest.subspan(1);
   const std::span slot(rest.begin(), std::find_if(rest.begin() + 1, rest.end(), [](const Token& token) {
                          return token.follows("()[]}>,;:=");
@@ -106,15 +113,27 @@ bool holds_unknown_unit(const Token& quantity, std::span<const Token> rest) {
   const auto settles = [](const Token& token) {
     return token.is_number() || kind_of(token.word) == Word::unit;
   };
-  if (std::ranges::count_if(slot, is_unknown) != 1 || std::ranges::any_of(slot, settles)) return false;
   // A unit comes first, as in "fms below datum".
   const Token& first = slot[0];
-  if (!is_unknown(first) || first.word == "s") return false;
-  if (!first.has_capital()) return true;
-  // Names and initials.
-  if (is_among(survey_words, quantity.word)) return false;
-  const bool in_capitals = first.written.back() != first.word.back();
-  return first.word.size() <= 3 || (!in_capitals && (in_brackets || is_foreign));
+  if (!is_unknown(first) || first.word.size() == 1 || std::ranges::count_if(slot, is_unknown) != 1 ||
+      std::ranges::any_of(slot, settles))
+    return false;
+  // The initials of a datum or an agency.
+  if (first.is_in_capitals() && !(quantity.is_in_capitals() && quantity.word.size() > 1)) return false;
+
+  const bool is_foreign = starts_as(foreign_quantities, quantity.word);
+  if (!in_brackets && !after_mark) {
+    if (!after_in)
+      return rest.size() == 1 && first.word.size() <= 4 && !first.has_capital() &&
+             first.word.find_first_of("aeiouy") == std::string::npos && !first.follows(".");
+    // Of those languages, only German gives its units a capital.
+    if (is_foreign) return !first.has_capital() || starts_as("tiefe wassertiefe höhe hoehe", quantity.word);
+    return !first.has_capital() && is_shaped_like_a_unit(first.word) && slot.size() == 1;
+  }
+  if (is_among(loose_quantities, quantity.word))
+    return is_shaped_like_a_unit(first.word) && (!first.has_capital() || first.word.size() <= 3);
+  const bool is_of_plan = meaning_of(quantity.word).says_plan;
+  return !first.has_capital() || first.word.size() <= 3 || is_foreign || (in_brackets && !is_of_plan);
 }
 
 bool is_near(double number, double other) { return std::abs(number / other - 1) < 1e-4; }
@@ -137,15 +156,15 @@ bool lists_another_order(const std::vector<Token>& tokens) {
   const auto is_short = tokens.size() <= 4;
   for (std::size_t at = 0; at < tokens.size(); ++at) {
     const Token& token = tokens[at];
-    const bool is_name = token.has_capital() && token.written.back() == token.word.back();
-    if (!is_name && (std::regex_match(token.word, initials) || (token.word == "ned" && is_short)))
+    if (!token.is_a_name() && (std::regex_match(token.word, initials) || (token.word == "ned" && is_short)))
       return true;
     if (at + 3 > tokens.size()) continue;
     const std::array axes{axis_of(token.word), axis_of(tokens[at + 1].word), axis_of(tokens[at + 2].word)};
     constexpr std::array usual{0, 1, 2};
     if (axes[0] == 0 && axes[1] == 1) continue;
     const bool is_list = at > 0 && at + 3 == tokens.size() && token.follows(":=") && !token.is_number() &&
-                         is_among(" columns cols fields order ", tokens[at - 1].word);
+                         is_among(" columns cols fields order ", tokens[at - 1].word) &&
+                         tokens[at + 1].word != "order";
     if (is_list || std::ranges::is_permutation(axes, usual)) return true;
   }
   return false;
@@ -156,6 +175,10 @@ bool swaps_x_and_y(const std::vector<Token>& tokens) {
   for (std::size_t at = 0; at + 1 < tokens.size(); ++at) {
     const bool in_list = at > 0 && is_among(" x y and ", tokens[at - 1].word);
     if (!is_among(" x y ", tokens[at].word) || in_list) continue;
+    if (std::any_of(&tokens[at], tokens.data() + tokens.size(), [](const Token& token) {
+          return is_among(" swapped exchanged interchanged transposed ", token.word);
+        }))
+      return true;
     std::size_t next = at + 1;
     while (next + 1 < tokens.size() && is_among(" is the axis points positive to ", tokens[next].word))
       ++next;
@@ -175,7 +198,7 @@ struct Entry {
 };
 
 std::optional<Entry> entry_in(const std::vector<Token>& tokens) {
-  constexpr std::array places{" 0 ", " 1 first ", " 2 second ", " 3 third "};
+  constexpr std::array places{" 0 ", " 1 first a ", " 2 second b ", " 3 third c "};
   Entry entry;
   std::size_t others = 0;
   for (const Token& token : tokens) {
@@ -186,7 +209,7 @@ std::optional<Entry> entry_in(const std::vector<Token>& tokens) {
       entry.place = static_cast<int>(place - places.begin());
     } else if (axis >= 0 && (entry.axis < 0 || entry.axis == axis)) {
       entry.axis = axis;
-    } else if (is_among(" column col ", token.word)) {
+    } else if (is_among(" column col spalte kolonne kolom colonne colonna columna ", token.word)) {
       entry.says_column = true;
     } else if (axis >= 0 || (token.is_number() && entry.place < 0)) {
       return std::nullopt;
@@ -225,11 +248,16 @@ bool speaks_of_unknown_units(std::string_view text) {
       }))
     return false;
   for (std::size_t at = 0; at < tokens.size(); ++at) {
+    if (at + 1 == tokens.size() && is_among(" imperial customary ", tokens[at].word) && at <= 1) return true;
+    if (at > 0 && tokens[at - 1].word == "state" && tokens[at].word == "plane") return true;
     if (!says_unit(tokens[at].word)) continue;
-    if ((at > 0 && is_quantity(tokens[at - 1].word) && !is_among(survey_words, tokens[at - 1].word)) ||
+    if ((at > 0 && is_quantity(tokens[at - 1].word) && !is_among(loose_quantities, tokens[at - 1].word)) ||
         (at > 1 && tokens[at - 2].word == "in" && tokens[at].word == "units"))
       return true;
     // A "unit" may be a team, and "units" in a sentence may be rocks.
+    const bool names_a_team = tokens.back().is_a_name() && !tokens.back().follows(":=") &&
+                              (tokens[at].word == "unit" || tokens.size() > at + 2);
+    if (names_a_team) continue;
     if (tokens[at].word == "unit"
             ? at == 0 && tokens.size() == 2 && tokens[1].word.size() > 1 && !tokens[1].is_number()
             : tokens[at].word != "units" || (tokens.size() > 1 && tokens.size() <= 4))
@@ -266,7 +294,8 @@ bool has_a_factor(std::string_view text) {
     // A map's scale is far larger, or is a ratio.
     const bool says_scale = starts_as(scales, key) ||
                             (is_among(" x y z v h ", key.substr(0, 1)) && starts_as(scales, key.substr(1)));
-    if (says_scale && (number < 1 || (number <= 1000 && is_power_of_ten(number) && key != "gain")))
+    if (says_scale && std::ranges::count(before, "map") == 0 &&
+        (number < 1 || (number <= 1000 && is_power_of_ten(number))))
       return true;
   }
   return false;

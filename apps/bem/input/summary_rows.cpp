@@ -216,7 +216,8 @@ void SummaryRows::add(const Table& table, std::span<const double> values) {
     std::size_t stem = 0;
     for (const char c : is_number ? "" : text) {
       if (!is_digit(c)) boost::hash_combine(row.label, c);
-      if (static_cast<unsigned char>(c) >= 'A') boost::hash_combine(stem, c);
+      // A no-break space is a blank like any other.
+      if (static_cast<unsigned char>(c) >= 'A' && c != '\xC2' && c != '\xA0') boost::hash_combine(stem, c);
     }
     if (is_number || std::ranges::any_of(text, is_digit)) {
       forms_.push_back(number_form + static_cast<std::uint32_t>(stem % (1U << 31)));

@@ -221,7 +221,8 @@ TEST(Readers, ALabelOfAnotherFormIsAQuestionWhateverItsNumbers) {
   EXPECT_THAT(refusal("by,x,y,z\n" + ten_points("Ann,{1}") + ",410,170,-7.7\n"), HasSubstr(asked));
   EXPECT_THAT(refusal("by,x,y,z\n" + ten_points("Ann,{1}") + "\nCentre,410,170,-7.7\n"),
               HasSubstr("stands apart"));
-  for (const std::string& file : {"x,y,z,temperature\n" + ten_points("{1},{0}.5") + "410,170,-7.7,\n",
+  for (const std::string& file : {"id,x,y,z\nSt\u00A011,410,170,-7.7\n" + ten_points("St {},{}"),
+                                  "x,y,z,temperature\n" + ten_points("{1},{0}.5") + "410,170,-7.7,\n",
                                   "time,x,y,z\n10:00:00,410,170,-7.7\n" + ten_points("10:00:0{}.25,{}"),
                                   "x,y,z,note\n" + ten_points("{1},") + "410,170,-7.7,end of line 2\n",
                                   "leg,x,y,z\nFirst,410,170,-7.7\n" + ten_points(",{1}")})

@@ -46,6 +46,7 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
                                    "ZSCALE 0.1",
                                    "Faktor 0,01",
                                    "Elevation x100",
+                                   "Values: 100 x elevation",
                                    "z_units 0.3048",
                                    "ZUNITS 2",
                                    "conversion 0.3048",
@@ -54,7 +55,9 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
                                    "Enhet: fot",
                                    "Einheit Fuss",
                                    "Two-way time (ms)",
-                                   "SRID 2230"}) {
+                                   "SRID 2230",
+                                   "State Plane California V",
+                                   "All measurements in links"}) {
     for (const std::string& head : {"# " + remark, "x,y,z\n# " + remark}) {
       EXPECT_THAT(verdict(survey(head)), AllOf(HasSubstr(remark), HasSubstr("--height-units"))) << head;
       EXPECT_EQ(verdict(survey(head), {metres, metres, Vertical::height}), "read") << head;
@@ -74,8 +77,9 @@ TEST(Statements, AnotherOrderIsQuotedOnOneLineOrSeveral) {
   for (const char* head :
        {"# 1: northing\n# 2: easting\n# 3: elevation", "# 0 north\n# 1 east\n# 2 up", "# northing\n# easting",
         "# Column 2: easting (m)\n# Column 1: northing (m)", "# The first column is the northing",
-        "# 1: Pohjoinen\n# 2: Ita\n# 3: Taso", "# Format: N E Z", "# Format: NEZ", "# YXZ file",
-        "Nord Est Prof", "# Columns: sever vychod vyska", "# x is northing and y is easting\nx,y,z"}) {
+        "# 1: Pohjoinen\n# 2: Ita\n# 3: Taso", "# Format: N E Z", "# Format: NEZ",
+        "# A: northing\n# B: easting", "# X and Y are swapped", "# YXZ file", "Nord Est Prof",
+        "# Columns: sever vychod vyska", "# x is northing and y is easting\nx,y,z"}) {
     EXPECT_THAT(verdict(survey(head)), AllOf(HasSubstr("line 1"), HasSubstr("--columns"))) << head;
     EXPECT_EQ(verdict(survey(head), {.columns = {"2", "1", "3"}}), "read") << head;
   }
@@ -135,6 +139,11 @@ TEST(Statements, OrdinaryTitlesAreRead) {
                                   "x: east, y: north, z: up",
                                   "x is positive east",
                                   "Gain 10",
+                                  "Seabed: mud",
+                                  "Height (NAP)",
+                                  "bathy_export",
+                                  "Map scale 1000",
+                                  "Unit Alpha",
                                   "Max x 1000",
                                   "Origin x = 100"})
     EXPECT_EQ(verdict(survey("# " + title)), "read");
