@@ -182,6 +182,7 @@ struct Factored {
   Work work;
   hmatrix::Factorization<Layer<T>> lu;
   troth::future<Census> census;
+  std::string failure;  // Why it has none.
 };
 
 troth::future<Solution> finish_hlu(Factored first, const hmatrix::Boxes& boxes,
@@ -260,6 +261,7 @@ troth::future<Solution> serve(const Surface& surface, Limits limits, const Prove
 }
 
 troth::future<Solution> use_factors(troth::team team, const Factored& first) {
+  if (!first.failure.empty()) return troth::ready(Solution{.failure = first.failure});
   if (first.work.plan.serves) {
     const auto proved = hmatrix::prove(first.lu, team);
     return troth::spawn<serve>(first.work.problem.surface, limits_of(first.work.problem, first.work.plan),
@@ -271,10 +273,11 @@ troth::future<Solution> use_factors(troth::team team, const Factored& first) {
   return solution;
 }
 
-Factored with_census(const Work& work, const hmatrix::Factorization<Layer<T>>& lu) {
+Factored with_census(const Work& work, const hmatrix::Loaded<Layer<T>>& factors) {
+  const auto& [lu, refusal] = factors;
   // Factors that were read have lost the tree that a census walks.
   const bool counts = work.plan.take_census && work.plan.load_from.empty();
-  return {work, lu, counts ? CensusTaker<T>::start(lu) : troth::future<Census>()};
+  return {work, lu, counts ? CensusTaker<T>::start(lu) : troth::future<Census>(), refusal};
 }
 
 troth::future<Factored> start_factors(hmatrix::Crew crew, const Problem& problem, SystemPlan plan) {
@@ -283,7 +286,8 @@ troth::future<Factored> start_factors(hmatrix::Crew crew, const Problem& problem
   hmatrix::Accuracy accuracy = problem.settings.accuracy();
   accuracy.progress_part = plan.part;
   accuracy.progress_a_row = static_cast<float>(share_of_factoring / problem.unknowns);
-  if (plan.load_from.empty()) return troth::ready(with_census(work, hmatrix::factor(work.matrix, accuracy)));
+  if (plan.load_from.empty())
+    return troth::ready(with_census(work, {hmatrix::factor(work.matrix, accuracy)}));
   return troth::spawn<with_census>(work, Archive::load(work.matrix, accuracy, plan.load_from));
 }
 

@@ -17,10 +17,16 @@ constexpr std::uint32_t least_in_a_group = 4096;
 // With no priority, a solve would wait behind every later system's factors, and keep its own alive.
 troth::hints hints_for(troth::stage stage) { return {.priority = 0, .may_group = stage}; }
 
+Factorization<Op> factors_in(const Loaded<Op>& loaded) {
+  if (!loaded.refusal.empty()) throw troth::user_error(loaded.refusal);
+  return loaded.lu;
+}
+
 troth::future<Factorization<Op>> factor_in_team(Crew crew, Hierarchy<Op> matrix, Accuracy accuracy,
                                                 const std::string& file) {
   fit_to_crew(matrix.hints, matrix.layout.tree, crew);
-  return file.empty() ? troth::ready(factor(matrix, accuracy)) : Archive<Op>::load(matrix, accuracy, file);
+  return file.empty() ? troth::ready(factor(matrix, accuracy))
+                      : troth::spawn<factors_in>(Archive<Op>::load(matrix, accuracy, file));
 }
 
 troth::future<Factorization<Op>> enter_team(Crew crew, const Hierarchy<Op>& matrix, Accuracy accuracy,

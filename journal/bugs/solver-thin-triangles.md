@@ -17,4 +17,4 @@ A centre is a sum of two doubles. The checks also solve for noise as large as th
 
 **Tests.** `triangle_test.cpp`, and `Entries` and `Drawn` in `trust_test.py`.
 
-**Cost.** Digests of meshes change. A near entry of a thin cell is slower, and each cell takes 24 bytes more.
+**Cost.** Digests of meshes change. A sphere of 20,480 cells that is stretched 20 times took 8.9 s for 3.2, in one run on four cores. Round, it took no longer. Each cell takes 24 bytes more.

@@ -7,6 +7,12 @@
 namespace hmatrix {
 
 template <Operator Op>
+struct Loaded {
+  Factorization<Op> lu;
+  std::string refusal{};  // Why the file cannot be used, or "".
+};
+
+template <Operator Op>
 class Archive {
  public:
   static troth::future<troth::file> save(const Factorization<Op>& lu, const std::string& name) {
@@ -21,8 +27,8 @@ class Archive {
   }
 
   // `name` is one of the job's inputs.
-  static troth::future<Factorization<Op>> load(const Hierarchy<Op>& matrix, Accuracy accuracy,
-                                               const std::string& name) {
+  static troth::future<Loaded<Op>> load(const Hierarchy<Op>& matrix, Accuracy accuracy,
+                                        const std::string& name) {
     const Factorization<Op> lu{matrix, accuracy, {}};
     const auto bytes =
         troth::input(name, 0, std::min<std::uint64_t>(sizeof(records::Header), troth::input_size(name)));
@@ -95,22 +101,28 @@ class Archive {
     return {name, {}, std::move(listing.records)};
   }
 
-  static troth::future<Factorization<Op>> read_header(const Factorization<Op>& lu, const std::string& name,
-                                                      const Bytes& start) {
-    const records::Header header = records::unpack_header(name, start);
-    return troth::spawn<read_index>(lu, name, header, Fingerprint<Op>::match(lu.matrix, lu.accuracy, header));
+  static Loaded<Op> damaged(const Factorization<Op>& lu, const std::string& name) {
+    return {lu, name + ": the factors are damaged or cut short"};
   }
 
-  static troth::future<Factorization<Op>> read_index(const Factorization<Op>& lu, const std::string& name,
-                                                     const records::Header& header, Match match) {
+  static troth::future<Loaded<Op>> read_header(const Factorization<Op>& lu, const std::string& name,
+                                               const Bytes& start) {
+    const auto header = records::unpack_header(start);
+    if (!header) return troth::ready(Loaded<Op>{lu, name + ": this is not a file of factors"});
+    return troth::spawn<read_index>(lu, name, *header,
+                                    Fingerprint<Op>::match(lu.matrix, lu.accuracy, *header));
+  }
+
+  static troth::future<Loaded<Op>> read_index(const Factorization<Op>& lu, const std::string& name,
+                                              const records::Header& header, Match match) {
     if (match == Match::none)
-      throw troth::user_error(name +
-                              ": these factors are of another matrix, or were made with other settings");
+      return troth::ready(
+          Loaded<Op>{lu, name + ": these factors are of another matrix, or were made with other settings"});
     // Those were made from squares that left a double's range.
-    if (match == Match::unscaled) return troth::ready(factor(lu.matrix, lu.accuracy));
+    if (match == Match::unscaled) return troth::ready(Loaded<Op>{factor(lu.matrix, lu.accuracy)});
     const bool real_parts = match == Match::as_complex;
     if (header.records > (troth::input_size(name) - sizeof header) / sizeof(records::Entry))
-      records::refuse_damaged(name);
+      return troth::ready(damaged(lu, name));
     return troth::spawn<load_blocks>(
         lu, name, header, real_parts,
         troth::input(name, sizeof header, header.records * sizeof(records::Entry)));
@@ -122,22 +134,33 @@ class Archive {
     std::span<const records::Entry> rest;
     std::uint64_t offset;
     bool real_parts;
+    std::vector<troth::future<bool>> sound{};  // Whether each block so far is.
   };
 
-  static Factorization<Op> load_blocks(Factorization<Op> lu, const std::string& name,
-                                       const records::Header& header, bool real_parts, const Bytes& bytes) {
-    const std::vector<records::Entry> index = records::unpack_index(name, header, bytes);
-    Cursor cursor{name, index, sizeof header + bytes.size(), real_parts};
+  static troth::future<Loaded<Op>> load_blocks(Factorization<Op> lu, const std::string& name,
+                                               const records::Header& header, bool real_parts,
+                                               const Bytes& bytes) {
+    const auto index = records::unpack_index(header, bytes);
+    if (!index) return troth::ready(damaged(lu, name));
+    Cursor cursor{name, *index, sizeof header + bytes.size(), real_parts};
     std::uint64_t size = cursor.offset;
-    for (const records::Entry& entry : index) size += entry.bytes;
-    if (size != troth::input_size(name)) records::refuse_damaged(name);
+    for (const records::Entry& entry : *index) size += entry.bytes;
+    if (size != troth::input_size(name)) return troth::ready(damaged(lu, name));
     lu.factors.lower = load_block(lu.plan(), {{}, {}, Side::lower}, cursor);
     lu.factors.upper = load_block(lu.plan(), {{}, {}, Side::upper}, cursor);
-    return lu;
+    return troth::spawn<if_sound>(lu, name, cursor.sound);
+  }
+
+  static Loaded<Op> if_sound(const Factorization<Op>& lu, const std::string& name,
+                             const std::vector<bool>& sound) {
+    return std::ranges::all_of(sound, std::identity()) ? Loaded<Op>{lu} : damaged(lu, name);
   }
 
   static troth::future<Node<K>> load_block(const Plan<K>& plan, const BlockId& id, Cursor& cursor) {
-    if (cursor.rest.empty() || id.rows.level > plan.tree().panel_level) records::refuse_damaged(cursor.name);
+    if (cursor.rest.empty() || id.rows.level > plan.tree().panel_level) {
+      cursor.sound.push_back(troth::ready(false));
+      return {};
+    }
     const Block block = plan.ranges(id);
     Node<K> node{.form = Form::subdivided, .rows = block.rows, .columns = block.columns};
     const records::Entry& entry = cursor.rest.front();
@@ -145,8 +168,10 @@ class Archive {
       const auto bytes = troth::input(cursor.name, cursor.offset, entry.bytes, at(plan, id));
       cursor.offset += entry.bytes;
       cursor.rest = cursor.rest.subspan(1);
-      return troth::spawn<unpack_block>(at(plan, id), cursor.name, entry, cursor.real_parts,
-                                        plan.tree().is_panel(id.rows), node, bytes);
+      auto [unpacked, sound] = troth::spawn_split<unpack_block>(at(plan, id), entry, cursor.real_parts,
+                                                                plan.tree().is_panel(id.rows), node, bytes);
+      cursor.sound.push_back(std::move(sound));
+      return unpacked;
     }
     node.children.resize(4);
     for (std::uint32_t each = 0; each < 4; ++each) {
@@ -157,21 +182,23 @@ class Archive {
   }
 
   // A solve needs only the leaves of a block of one panel, so its children are not made again.
-  static Node<K> unpack_block(const std::string& name, const records::Entry& entry, bool real_parts,
-                              bool is_panel, Node<K> node, const Bytes& bytes) {
-    records::Record<T> record = records::unpack<T>(name, entry, bytes, real_parts);
+  static std::pair<Node<K>, bool> unpack_block(const records::Entry& entry, bool real_parts, bool is_panel,
+                                               Node<K> node, const Bytes& bytes) {
+    auto record = records::unpack<T>(entry, bytes, real_parts);
+    if (!record) return {node, false};
     Panels<K> matrices;
-    for (Matrix<T>& matrix : record.matrices) matrices.push_back(troth::ready(std::move(matrix)));
+    for (Matrix<T>& matrix : record->matrices) matrices.push_back(troth::ready(std::move(matrix)));
     if (!is_panel)
-      return {Form::low_rank, node.rows, node.columns, copy_half(matrices, 0), copy_half(matrices, 1)};
+      return {{Form::low_rank, node.rows, node.columns, copy_half(matrices, 0), copy_half(matrices, 1)},
+              true};
     Leaves<K> leaves;
     for (std::size_t i = 0; i < matrices.size(); ++i) {
-      const records::Slot& slot = record.slots[i];
+      const records::Slot& slot = record->slots[i];
       leaves.push_back({static_cast<Form>(slot.form), slot.rows, slot.columns, matrices[i], {}});
       if (leaves.back().form == Form::low_rank) leaves.back().right = matrices.at(++i);
     }
     node.leaves = troth::ready(std::move(leaves));
-    return node;
+    return {node, true};
   }
 };
 

@@ -24,10 +24,6 @@ std::uint64_t checksum(std::span<const std::byte> bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-void refuse_damaged(const std::string& name) {
-  throw troth::user_error(name + ": the factors are damaged or cut short");
-}
-
 template <class T>
 Bytes pack(const std::vector<Slot>& slots, const std::vector<Matrix<T>>& matrices) {
   std::size_t size = 0;
@@ -58,31 +54,31 @@ Bytes pack_index(std::uint64_t fingerprint, const std::vector<Entry>& index) {
   return bytes;
 }
 
-Header unpack_header(const std::string& name, const Bytes& bytes) {
+std::optional<Header> unpack_header(const Bytes& bytes) {
   Header header{.magic = {}};
   if (bytes.size() == sizeof header) std::memcpy(&header, bytes.data(), sizeof header);
   if (header.magic != Header{}.magic || header.version < '1' || header.version > Header{}.version)
-    throw troth::user_error(name + ": this is not a file of factors");
+    return std::nullopt;
   return header;
 }
 
-std::vector<Entry> unpack_index(const std::string& name, const Header& header, const Bytes& bytes) {
-  if (bytes.empty() || checksum(std::as_bytes(bytes.span())) != header.index_checksum) refuse_damaged(name);
+std::optional<std::vector<Entry>> unpack_index(const Header& header, const Bytes& bytes) {
+  if (bytes.empty() || checksum(std::as_bytes(bytes.span())) != header.index_checksum) return std::nullopt;
   std::vector<Entry> index(bytes.size() / sizeof(Entry));
   std::memcpy(index.data(), bytes.data(), index.size() * sizeof(Entry));
   return index;
 }
 
 template <class T>
-Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes, bool real_parts) {
-  if (bytes.empty() || checksum(std::as_bytes(bytes.span())) != entry.checksum) refuse_damaged(name);
+std::optional<Record<T>> unpack(const Entry& entry, const Bytes& bytes, bool real_parts) {
+  if (bytes.empty() || checksum(std::as_bytes(bytes.span())) != entry.checksum) return std::nullopt;
   Record<T> record;
   for (std::span rest = std::as_bytes(bytes.span()); !rest.empty();) {
     Prefix prefix{};
-    if (rest.size() < sizeof prefix) refuse_damaged(name);
+    if (rest.size() < sizeof prefix) return std::nullopt;
     std::memcpy(&prefix, rest.data(), sizeof prefix);
     rest = rest.subspan(sizeof prefix);
-    if (rest.size() < prefix.bytes) refuse_damaged(name);
+    if (rest.size() < prefix.bytes) return std::nullopt;
     troth::buffer<std::byte> entries(prefix.bytes / (real_parts ? 2 : 1));
     const std::size_t run =
         real_parts && !entries.empty() ? entries.size() / prefix.rows / prefix.columns : entries.size();
@@ -98,7 +94,7 @@ Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes
 
 template Bytes pack(const std::vector<Slot>&, const std::vector<Matrix<double>>&);
 template Bytes pack(const std::vector<Slot>&, const std::vector<Matrix<Complex>>&);
-template Record<double> unpack(const std::string&, const Entry&, const Bytes&, bool);
-template Record<Complex> unpack(const std::string&, const Entry&, const Bytes&, bool);
+template std::optional<Record<double>> unpack(const Entry&, const Bytes&, bool);
+template std::optional<Record<Complex>> unpack(const Entry&, const Bytes&, bool);
 
 }  // namespace hmatrix::records

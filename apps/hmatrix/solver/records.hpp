@@ -4,7 +4,7 @@
 // block is kept, and has a checksum of its own. Numbers are little-endian.
 #pragma once
 
-#include <string>
+#include <optional>
 
 #include "hmatrix/hints.hpp"
 #include "hmatrix/solver/matrix.hpp"
@@ -50,12 +50,11 @@ Bytes pack(const std::vector<Slot>& slots, const std::vector<Matrix<T>>& matrice
 Entry describe(BlockId id, const Bytes& record);
 Bytes pack_index(std::uint64_t fingerprint, const std::vector<Entry>& index);
 
-// These throw a troth::user_error that names the file if it is damaged.
-Header unpack_header(const std::string& name, const Bytes& bytes);
-std::vector<Entry> unpack_index(const std::string& name, const Header& header, const Bytes& bytes);
+// These give nothing for bytes that are damaged.
+std::optional<Header> unpack_header(const Bytes& bytes);
+std::optional<std::vector<Entry>> unpack_index(const Header& header, const Bytes& bytes);
 // With `real_parts`, the record's numbers are complex and T is not.
 template <class T>
-Record<T> unpack(const std::string& name, const Entry& entry, const Bytes& bytes, bool real_parts);
-[[noreturn]] void refuse_damaged(const std::string& name);
+std::optional<Record<T>> unpack(const Entry& entry, const Bytes& bytes, bool real_parts);
 
 }  // namespace hmatrix::records

@@ -355,6 +355,16 @@ class Files(SolverCase):
         self.assert_refused(f"{job} {files[1]} {files[0]}", "another matrix")
         self.assert_refused("--seafloor 100 --out loads.npy/x", "cannot write files to loads.npy/x")
 
+    def test_a_damaged_file_of_factors_fails_only_its_own_frequency(self) -> None:
+        job = "--seafloor 900 --frequencies 900,2000"
+        self.solve(f"{job} --save-factors --out first")
+        sound = (self.folder / "first/factors-1.hlu").read_bytes()
+        for damaged in (b"", sound[:-1], sound[:-1] + bytes([sound[-1] ^ 1])):
+            (self.folder / "bad.hlu").write_bytes(damaged)
+            self.assert_refused(f"{job} --factors bad.hlu --factors first/factors-2.hlu", "1 of 2 frequencies failed")
+            self.assertIn("bad.hlu: ", (self.folder / "failed-1-900Hz.txt").read_text())
+            self.assertTrue(filecmp.cmp(*self.folder.glob("**/solution-2-2000Hz.npy"), shallow=False))
+
     def test_laplace_factors_solve_real_and_complex_loads(self) -> None:
         self.save(sphere(3))
         # The second column's imaginary part is only noise, which alone would fail the quadrature's check.

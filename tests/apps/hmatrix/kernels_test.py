@@ -243,6 +243,13 @@ class Kernels(TableCase):
         done = self.run_program(points, 1 / (2 + distances(points)), points[:, 0], 1e-4, 16, 256, "factors")
         self.assertIn("another matrix", done.stderr)
 
+    def test_factors_in_the_first_format_are_known_by_their_unscaled_entries(self) -> None:
+        # That file, with the fingerprint that its release gives the larger matrix.
+        points = np.c_[np.arange(100.0), np.zeros((100, 2))]
+        saved = Path(__file__).with_name("format-1.hlu").read_bytes()
+        (self.folder / "factors").write_bytes(saved[:8] + bytes.fromhex("f09e36e300d9f6d6") + saved[16:])
+        self.check(points, 1 / (1 + distances(points)), 1e-4, 16, 256, "factors", size=2.0**490)
+
 
 class Once(Kernels):
     """The same systems, each checked against its entries and not by a proof."""
