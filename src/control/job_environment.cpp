@@ -94,6 +94,7 @@ Environment environment_for_node(const Environment& recorded, const Environment&
       variables[name] = value;
     }
   }
+  if (takes_all) return variables;
   for (const std::string_view name : pinning_variables) variables.erase(std::string(name));
   return variables;
 }

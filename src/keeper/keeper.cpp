@@ -182,6 +182,7 @@ class Keeper {
     supervisor_.tick();
     if (coordinator_) coordinator_->tick();
     if (coordinator_) recall_.tick(coordinator_->founders(), coordinator_->dropped());
+    if (!coordinator_ && !tree_.hears_coordinator()) recall_.tick_without_coordinator();
     if (coordinator_ && tree_.ailing()) look_for_lockout();
     tree_.tick();
     metrics_.tick();

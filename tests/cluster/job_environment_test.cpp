@@ -16,6 +16,11 @@ TEST(JobOfAnEarlierRelease, KeepsItsKeepersVariables) {
   EXPECT_FALSE(environment_for_node(base_environment(), keepers).contains("LICENCE"));
 }
 
+TEST(JobOfAnEarlierRelease, KeepsTheVariablesThatPinThreads) {
+  const Environment given = environment_for_node({{"OMP_PLACES", "cores"}}, {{"OMP_PROC_BIND", "false"}});
+  EXPECT_TRUE(given.contains("OMP_PLACES") && given.contains("OMP_PROC_BIND"));
+}
+
 TEST(JobOfAnEarlierRelease, IsFoundOnlyByTheSameCommand) {
   const auto is_found_with = [](Environment offered) {
     offered.merge(base_environment());

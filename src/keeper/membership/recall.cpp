@@ -20,6 +20,12 @@ void Recall::tick(const std::set<std::string>& founders, const NamedAddresses& d
   if (!machine_.uses_site_etcd()) call_next_absent(dropped);
 }
 
+void Recall::tick_without_coordinator() {
+  if (!machine_.joins_others() || machine_.config.join.empty()) return;
+  const Names holders = catalog_.health().holders;
+  if (std::ranges::count(holders, machine_.self.name) > 0) call_if_due(machine_.config.join.front(), false);
+}
+
 void Recall::say_hello(Connection& keeper, bool forgotten, bool missed) const {
   const Member& self = machine_.self;
   keeper.call("hello", {{"name", self.name},
@@ -78,9 +84,13 @@ void Recall::call_if_due(const std::string& founder, bool even_if_forgotten) {
       const std::string address = resolve(founder).text();
       const std::set<std::string> states = machine_.loop.ask([&] { return tree_.states_at(address); });
       forgotten = states.empty();
-      if (forgotten ? !even_if_forgotten : !states.contains("down")) return;
+      // Only a coordinator can call a machine down.
+      const bool is_led = machine_.loop.ask([&] { return tree_.hears_coordinator(); });
+      if (forgotten ? !even_if_forgotten : is_led && !states.contains("down")) return;
       Connection keeper(machine_.tls, address, 1s);
-      const std::string name = keeper.call("ping").at("name");
+      const Json answer = keeper.call("ping");
+      if (!is_led && !answer.at("cluster").get<std::string>().empty()) return;
+      const std::string name = answer.at("name");
       const bool is_missed = machine_.loop.ask([&] { return tree_.presence_of(name).address == address; });
       say_hello(keeper, forgotten, is_missed);
     } catch (const NetworkError& error) {

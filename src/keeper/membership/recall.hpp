@@ -19,6 +19,8 @@ class Recall {
 
   // `founders` are those that the catalog has, which an earlier version did not record.
   void tick(const std::set<std::string>& founders, const NamedAddresses& dropped);
+  // The catalog may be waiting for that very machine, so its other holders call.
+  void tick_without_coordinator();
 
  private:
   void call_if_due(const std::string& founder, bool even_if_forgotten);

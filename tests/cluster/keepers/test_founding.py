@@ -129,22 +129,28 @@ class RecallTest(KeeperCase):
         self.troth("forget", "m0")
         self.assert_rejoins(job)
 
-    def test_a_founder_that_began_alone_rejoins_with_its_first_command(self) -> None:
+    def assert_lone_founder_rejoins(self, machines: int) -> None:
         self.succeed("credentials", self.dir / "credentials")
         own = ("--dir", self.folder("m0"), "--credentials", self.dir / "credentials", "--name", "m0")
         first_command = ("keeper", *own, "--listen", FIRST, "--machines", 1, "--workers", 1, "--detach")
         self.succeed(*first_command)
-        for index in (1, 2):
+        for index in range(1, machines):
             self.keeper(index, machines=1)
-        self.troth("ready", "--machines", 3)
+        self.troth("ready", "--machines", machines)
         job = self.submit()
         self.wait(job)
         self.kill_machines("m0")
         shutil.rmtree(self.folder("m0"))
-        eventually("it is missed", lambda: self.machine("m0")["state"] == "down")
+        eventually("it is missed", lambda: machines == 2 or self.machine("m0")["state"] == "down")
         self.succeed(*first_command)
-        self.succeed("ready", "--dir", self.folder("m0"), "--machines", 3, "--timeout", 40)
+        self.succeed("ready", "--dir", self.folder("m0"), "--machines", machines, "--timeout", 40)
         self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
+
+    def test_a_founder_that_began_alone_rejoins_with_its_first_command(self) -> None:
+        self.assert_lone_founder_rejoins(3)
+
+    def test_so_it_does_if_the_only_other_machine_cannot_coordinate(self) -> None:
+        self.assert_lone_founder_rejoins(2)
 
     def test_the_founder_rejoins_although_the_others_now_join_each_other(self) -> None:
         job = self.lose_the_founder()
