@@ -8,6 +8,9 @@
 
 **Fix.** A node outlives the signal only if no task can have noticed it. It dies if it has had a child, has called `connect`, has a socket, pipe or device from `main`, has the program's own handler, or took the signal on a task's thread.
 
+A model testing that fix found four ways round it: a handler that is set after `run`, `sigwait`, `SIG_IGN` with a server, and a static program, whose `connect` is not seen.
+The keeper now tells its nodes when it has notice, and one that could not see the signal takes it to have come. The first fix also killed a task's own child that had inherited the handler.
+
 **Test.** tests/cluster/signalled.
 
 **Cost.** Such a job gets no final cut when all its processes are signalled. It goes back to its last checkpoint, and so repeats 0.7 to 20 s and its running tasks.

@@ -24,8 +24,9 @@ class WaiterTest(ClusterTest):
 
 class LongWaitTest(WaiterTest):
     def test_a_task_that_is_only_long_runs_once(self) -> None:
-        self.troth("up", "--machines", 8, "--nodes", 1, "--workers", 2)
-        ways = {"computes": (2, 1), "joins": (2, 1), "child": (1, 1), "mutex": (1, 2), "flock": (2, 2)}
+        self.troth("up", "--machines", 9, "--nodes", 1, "--workers", 2)
+        ways = {"computes": (2, 1), "joins": (2, 1), "child": (1, 1), "orphan": (1, 1)}
+        ways |= {"mutex": (1, 2), "flock": (2, 2)}
         for way, (machines, _) in ways.items():
             self.begin(way, "--machines", machines)
         for way, (_, tasks) in ways.items():
@@ -43,6 +44,18 @@ class SilentWaitTest(WaiterTest):
         (self.scratch / "mount").write_text("late")
         report = self.wait("pinned")
         self.assertEqual((report["result"], report["attempts"]), ("1", 2))
+
+    def test_its_tool_is_stopped_too_and_it_does_not_wait_for_a_busy_machine(self) -> None:
+        self.up(2)
+        self.submit_held(options=("--machines", 1))
+        self.hang_mount()
+        tools = self.scratch / "tools"
+        tools.touch()
+        self.begin("tool", "--machines", 1)
+        eventually("it runs again", lambda: len(tools.read_text().split()) == 2)
+        eventually("the first tool has gone", lambda: not os.path.exists(f"/proc/{tools.read_text().split()[0]}"))
+        (self.scratch / "mount").write_text("late")
+        self.wait("tool")
 
 
 class HungMountTest(WaiterTest):

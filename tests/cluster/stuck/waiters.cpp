@@ -26,6 +26,9 @@ void note_run(const Arguments& arguments) {
   std::ofstream(arguments.at(1) + "/runs", std::ios::app) << arguments.at(0) << '\n';
 }
 
+// NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+int run(const std::string& command) { return std::system(command.c_str()); }
+
 void compute() {
   for (const auto end = std::chrono::steady_clock::now() + long_while;
        std::chrono::steady_clock::now() < end;) {
@@ -43,8 +46,8 @@ long take_long(const Arguments& arguments) {
   const std::string& way = arguments.at(0);
   if (way == "computes") compute();
   if (way == "joins") std::thread(compute).join();
-  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-  if (way == "child" && std::system("sleep 16") != 0) return -1;
+  if (way == "child" && run("sleep 16") != 0) return -1;
+  if (way == "orphan" && run("(sleep 16 &) | cat") != 0) return -1;
   if (way == "mutex") {
     static std::mutex library;
     const std::lock_guard hold(library);
@@ -66,6 +69,11 @@ long look_up(const Arguments& arguments) {
   return 1;
 }
 
+// The tool leaves the node's process group and folder, and adds its id to FOLDER/tools.
+long look_up_by_tool(const Arguments& arguments) {
+  return run("cd " + arguments.at(1) + " && setsid -w sh -c 'echo $$ >>tools; exec cat mount'; true");
+}
+
 long sum(const std::vector<long>& terms) { return std::reduce(terms.begin(), terms.end()); }
 long one(long /*group*/) { return 1; }
 long in_group(long /*group*/, const Arguments& arguments) { return look_up(arguments); }
@@ -85,6 +93,7 @@ future<long> root(const Arguments& arguments) {
     return troth::hints{.place = troth::on_machine(machine), .pinned = true};
   };
   if (way == "pinned") return spawn<look_up>(on(1), arguments);
+  if (way == "tool") return spawn<look_up_by_tool>(arguments);
   if (way == "replayed") return spawn<look_up_and_wait>(on(1), arguments);
   std::vector<future<long>> terms;
   if (way == "group" || way == "trunk") {
