@@ -42,7 +42,20 @@ Eight cores of a quiet host, three runs in turn: medians in ms. Each is of a loo
 | `parallel_for` of 10^7 there | | 325 | 48 | | |
 | A histogram of 10^6, whose terms are 256 bins | 1.6 | 12 | 10 | | 6.4, **missed**; 1.5 |
 
+## One copy of each call
+
+Inlined copies of a term [rounded differently](bugs/copies-of-a-loops-call-round-differently.md), so the term and `combine` are now real calls. The figures above are from before that.
+These are medians in ms, from three runs in turn on four cores of a busy host.
+
+| | 180993d5 | Now |
+|---|---|---|
+| Sum of 10^4 squares | 0.018, 0.019, 0.018 | 0.041, 0.031, 0.041 |
+| 10^8 | 23, 23, 27 | 92, 81, 87 |
+| `parallel_for`, 10^7 doubles | 14, 17, 16 | 22, 16, 21 |
+
+That is about 2.5 ns of a core for each term. A term that covers a block of indices pays it once for the block.
+
 ## What is still slow
 
 - **The histogram** clears and adds 1 KiB for each term, where the plain loop adds to one bin. No order of evaluation removes that. A term that counts a block of indices does.
-- **A term that may write memory** keeps its two resets, of about 8 ns each. Those are terms that call `sqrt` or `exp` without `-fno-math-errno`, and any under GCC or `-ffast-math`. So do blocks that underflow or overflow.
+- **A term that may write memory** keeps its two resets, of about 8 ns each. Those are terms that call `sqrt` or `exp` without `-fno-math-errno`, and any under GCC. So do blocks that underflow or overflow.
