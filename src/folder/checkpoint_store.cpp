@@ -1,6 +1,7 @@
 #include "folder/checkpoint_store.hpp"
 
 #include "base/limits.hpp"
+#include "control/loop.hpp"
 #include "launch/memory_room.hpp"
 
 #include <fmt/format.h>
@@ -151,9 +152,13 @@ SavedPart CheckpointStore::find(const std::string& job, const Checkpoint& checkp
 }
 
 void CheckpointStore::measure(const std::string& job, std::vector<SavedPart>& parts) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   FileSizes known;
-  for (SavedPart& earlier : load(job)) known.merge(earlier.files);
+  std::map<std::string, std::string> hashes;
+  for (SavedPart& earlier : load(job)) {
+    known.merge(earlier.files);
+    hashes.merge(earlier.hashes);
+  }
   failed_reads_.erase(job);
   for (SavedPart& part : parts) {
     for (auto& [name, bytes] : part.files) {
@@ -162,6 +167,11 @@ void CheckpointStore::measure(const std::string& job, std::vector<SavedPart>& pa
       if (old != known.end() && !has_file(job, name, bytes))
         throw DamagedFile(fmt::format("checkpoint file {} was cut or deleted", name));
     }
+  }
+  lock.unlock();
+  for (SavedPart& part : parts) {
+    for (const auto& [name, bytes] : part.files)
+      part.hashes[name] = hashes.contains(name) ? hashes[name] : identify(files_of(job) / name).hash;
   }
 }
 
@@ -259,6 +269,25 @@ void CheckpointStore::condemn(const std::string& job, const SavedPart& part, con
   if (part.files.contains(file)) discard(files_of(job) / file);
 }
 
+bool CheckpointStore::check(const std::string& job, const SavedPart& part, const std::string& file) {
+  const auto hash = part.hashes.find(file);
+  if (hash == part.hashes.end() || identify(files_of(job) / plain_name(file)).hash == hash->second)
+    return true;
+  log_line(fmt::format("checkpoint file {} is damaged", (files_of(job) / file).string()));
+  condemn(job, part, file);
+  return false;
+}
+
+void CheckpointStore::reread(const std::string& job, const Checkpoint& checkpoint) {
+  for (const SavedPart& part : parts_of(job, checkpoint)) {
+    for (const auto& [name, bytes] : part.files) {
+      if (!has_file(job, name, bytes)) continue;
+      evict(files_of(job) / name);
+      (void)check(job, part, name);
+    }
+  }
+}
+
 void CheckpointStore::remove(const std::string& job) {
   {
     const std::lock_guard lock(mutex_);
@@ -283,9 +312,10 @@ FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, c
   return ask_to_copy(receiver, {{"job", job}, {"attempt", token}, {"parts", parts}}, parts);
 }
 
-void CheckpointStore::send_offered(Connection& receiver, const std::string& job,
-                                   const FileSizes& lacking) const {
+void CheckpointStore::send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
+                                   const std::function<void(const std::string& file)>& before_each) const {
   for (const auto& [name, bytes] : lacking) {
+    if (before_each) before_each(name);
     const fs::path file = files_of(job) / plain_name(name);
     receiver.send({{"bytes", fs::file_size(file)}});
     read_chunks(file, [&](std::string_view chunk) { receiver.send_bytes(chunk); });

@@ -34,9 +34,11 @@ struct SavedPart {
   std::int64_t base_epoch = 0;
   std::uint64_t memory_bytes = 0;                  // that loading it takes; 0 if the program does not say
   std::pair<std::size_t, std::string> messages{};  // see MessageMark
+  // Of its files as they were saved, unless an earlier release did that.
+  std::map<std::string, std::string> hashes{};
 };
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
-           memory_bytes, messages)
+           memory_bytes, messages, hashes)
 
 // A file that an earlier part has, and a new one needs too, is gone or has another size.
 class DamagedFile : public std::runtime_error {
@@ -64,7 +66,7 @@ class CheckpointStore {
   [[nodiscard]] SavedPart find(const std::string& job, const Checkpoint& checkpoint,
                                std::uint32_t domain) const;
 
-  // Fills in the sizes of the files of parts that a node here wrote. Throws DamagedFile.
+  // Fills in the sizes and hashes of the files of parts that a node here wrote. Throws DamagedFile.
   void measure(const std::string& job, std::vector<SavedPart>& parts);
   // Records parts whose files are here. Throws if one is not, or if the attempt is over.
   void add(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
@@ -88,6 +90,10 @@ class CheckpointStore {
   [[nodiscard]] bool forgives_read_error(const std::string& job);
   // Forgets a part that a node could not load, and deletes `file` if the part has it.
   void condemn(const std::string& job, const SavedPart& part, const std::string& file);
+  // Returns whether that file of the part reads right, and condemns it otherwise.
+  [[nodiscard]] bool check(const std::string& job, const SavedPart& part, const std::string& file);
+  // Checks all the files of a checkpoint, from the disk.
+  void reread(const std::string& job, const Checkpoint& checkpoint);
   void remove(const std::string& job);
 
   // Gives the other machine the parts, sending only the files that it lacks.
@@ -96,7 +102,8 @@ class CheckpointStore {
   // Its two steps. The first returns the files that are lacking, and the connection may be dropped after it.
   [[nodiscard]] static FileSizes offer(Connection& receiver, const std::string& job, const std::string& token,
                                        const std::vector<SavedPart>& parts);
-  void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking) const;
+  void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
+                    const std::function<void(const std::string& file)>& before_each = {}) const;
   // Sends the files of `piece`, which is some of a part that will follow. The other machine refuses unless it
   // has room for `later_bytes` too.
   void send_ahead(Connection& receiver, const std::string& job, const std::string& token,

@@ -261,16 +261,20 @@ void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives
   });
 }
 
-void mark_provisional(const fs::path& dir, const std::string& name) {
-  if (is_kept(dir, name)) return;
+void mark_provisional(const fs::path& dir, Names names) {
+  std::erase_if(names, std::bind_front(is_kept, dir));
+  if (names.empty()) return;
   make_private_folder(dir / provisional_folder);
-  const OpenFile mark(dir / provisional_folder / name, O_WRONLY | O_CREAT);
-  sync_name(dir / provisional_folder / name);
+  for (const std::string& name : names)
+    const OpenFile mark(dir / provisional_folder / name, O_WRONLY | O_CREAT);
+  sync_name(dir / provisional_folder / names.front());
 }
 
-void unmark_provisional(const fs::path& dir, const std::string& name) {
-  if (is_provisional(dir, name) && fs::remove(dir / provisional_folder / name))
-    sync_name(dir / provisional_folder / name);
+void unmark_provisional(const fs::path& dir, Names names) {
+  std::erase_if(names, [&](const std::string& name) {
+    return !is_provisional(dir, name) || !fs::remove(dir / provisional_folder / name);
+  });
+  if (!names.empty()) sync_name(dir / provisional_folder / names.front());
 }
 
 bool is_provisional(const fs::path& dir, const std::string& name) {

@@ -89,10 +89,11 @@ void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives
 // None if the file is missing or damaged.
 [[nodiscard]] Deletions read_deletions(const fs::path& file);
 
-// A result's copies are provisional until the catalog has its job as done, and a stopped cluster gives none
-// out. `name` is a kept file's. Once one is there without the mark, it gets none.
-void mark_provisional(const fs::path& dir, const std::string& name);
-void unmark_provisional(const fs::path& dir, const std::string& name);
+// A result's copies are provisional until the catalog has its job as done, and a letter's until it has that
+// letter. A stopped cluster gives none out. The names are kept files'. Once one is there without the mark, it
+// gets none.
+void mark_provisional(const fs::path& dir, Names names);
+void unmark_provisional(const fs::path& dir, Names names);
 [[nodiscard]] bool is_provisional(const fs::path& dir, const std::string& name);
 // Removes the marks of files that have gone and are not `wanted`.
 void drop_idle_marks(const fs::path& dir, const std::set<std::string>& wanted);

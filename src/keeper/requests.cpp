@@ -33,6 +33,12 @@ namespace {
 constexpr unsigned max_connections = 2048;
 constexpr std::size_t shown_jobs = 20;  // on the dashboard, of those that are queued and of those that ended
 
+Names kept_names(const std::string& job, const std::vector<Blob>& blobs) {
+  Names names;
+  for (const Blob& blob : blobs) names.push_back(plain_name(kept_name(job, blob)));
+  return names;
+}
+
 }  // namespace
 
 void Requests::accept_from(const Descriptor& listener) {
@@ -240,6 +246,15 @@ Json Requests::compute(const Json& request) {
   if (type == "overview") return overview(request);
   if (type == "give_part") return give_part(request);
   if (type == "audit") return AttemptAudit::serve(machine_, request);
+  if (type == "reread_parts") {
+    const std::string job = plain_name(request.at("job"));
+    machine_.checkpoints.reread(job, request.at("checkpoint"));
+    Json parts = Json::array();
+    for (const SavedPart& part : machine_.checkpoints.parts_of(job, request["checkpoint"]))
+      parts.push_back(part.domain);
+    return {{"parts", parts}};
+  }
+  if (Json answer = serve_shelter(request); !answer.is_null()) return answer;
   if (type == "keep") return keep(request);
   if (type == "try_start") {
     const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };
@@ -262,14 +277,14 @@ Json Requests::compute(const Json& request) {
     return Json::object();
   }
   if (type == "note_done") {
-    unmark_provisional(machine_.dir(), plain_name(kept_name(request.at("job"), request.at("result"))));
+    unmark_provisional(machine_.dir(), kept_names(request.at("job"), request.at("blobs")));
     return Json::object();
   }
   if (type == "sound_among") return {{"names", machine_.blobs.sound_among(request.at("names"))}};
   if (type == "deletions") return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
   if (type == "forget") return forget(request);
   if (!std::set<std::string>{"submit", "wait", "cancel", "hold", "resume", "lives", "delete", "retire",
-                             "status", "inquire", "post", "letters"}
+                             "status", "inquire", "post", "letters", "locate"}
            .contains(type)) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }
@@ -374,10 +389,38 @@ Json Requests::give_part(const Json& request) {
   const SavedPart part = machine_.checkpoints.find(job, request.at("checkpoint"), request.at("part"));
   Connection asker(machine_.tls, request.at("address").get<std::string>());
   asker.set_timeout(bulk_timeout);
-  // A group that challenges another takes its checkpoint under its own name.
-  machine_.checkpoints.send_offered(
-      asker, job, CheckpointStore::offer(asker, request.value("as", job), request.at("attempt"), {part}));
+  // A group's checkpoint may go from one store to another.
+  const FileSizes lacking =
+      CheckpointStore::offer(asker, request.value("as", job), request.at("attempt"), {part});
+  machine_.checkpoints.send_offered(asker, job, lacking, [&](const std::string& file) {
+    if (!machine_.checkpoints.check(job, part, file))
+      throw DamagedFile("its copy of " + file + " is damaged");
+  });
   return {{"part", part}};
+}
+
+Json Requests::serve_shelter(const Json& request) {
+  const std::string type = request.at("type");
+  if (type == "group_copies")
+    return {
+        {"copies", list_group_copies(machine_, request.at("job"), request.at("life"), request.at("reread"))}};
+  if (type == "shelter_part") {
+    const std::string job = plain_name(request.at("job"));
+    const GroupCopy copy =
+        shelter_group_part(machine_, job, request.at("life"), request.at("sources"), request.at("part"));
+    machine_.loop.ask([&] { supervisor_.note_stake(job); });
+    return copy;
+  }
+  if (type == "drop_shelter") {
+    machine_.checkpoints.remove(shelter_store(request.at("job"), request.at("checkpoint")));
+    return Json::object();
+  }
+  if (type != "groups_in_use") return nullptr;
+  return machine_.loop.ask([&]() -> Json {
+    const JobGroups* const groups = supervisor_.groups_of(request.at("job"), request.at("attempt"));
+    const auto in_use = groups == nullptr ? std::nullopt : groups->checkpoints_in_use();
+    return {{"checkpoints", in_use ? Json(*in_use) : Json()}};
+  });
 }
 
 Json Requests::keep(const Json& request) {
@@ -401,19 +444,20 @@ Json Requests::keep(const Json& request) {
     forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
   });
   const bool provisional = request.value("provisional", false);
+  const std::vector<Blob> marked = provisional ? blobs : request.value("unrecorded", std::vector<Blob>());
   const auto keep_blob = [&](const Blob& blob) {
-    const std::string name = plain_name(kept_name(job, blob));
-    if (provisional) mark_provisional(machine_.dir(), name);
     for (unsigned node = 0; node < paths.size(); ++node) {
       const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
       if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
       if (paths[node].empty()) paths[node] = path;
     }
-    if (!provisional) unmark_provisional(machine_.dir(), name);
+    if (std::ranges::count(marked, blob.hash, &Blob::hash) == 0)
+      unmark_provisional(machine_.dir(), kept_names(job, {blob}));
     if (request.at("is_result")) machine_.blobs.drop_cached(blob);
   };
   Json answer = Json::object();
   const std::shared_lock keeping(keeping_);
+  mark_provisional(machine_.dir(), kept_names(job, marked));
   for (const Blob& blob : blobs) {
     try {
       keep_blob(blob);

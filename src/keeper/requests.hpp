@@ -40,6 +40,8 @@ class Requests {
   [[nodiscard]] Json overview(const Json& request);
   // Sends a part of a checkpoint to the keeper that asks, and returns it.
   [[nodiscard]] Json give_part(const Json& request);
+  // Null unless it is one of the requests of coordinator/group_shelter.hpp.
+  [[nodiscard]] Json serve_shelter(const Json& request);
   [[nodiscard]] Json keep(const Json& request);
   [[nodiscard]] Json release(const Json& request);
   [[nodiscard]] Json forget(const Json& request);

@@ -161,7 +161,7 @@ class Cluster {
     share.verdict.trouble = machine.trouble;
     machine.tasks = machine.steps = machine.paused_steps = 0;
     const auto has_copy = [&](const std::string& holder) {
-      return machines[holder].orders.contains(order.held_as);
+      return machines[holder].orders.contains(order.id);
     };
     if (std::ranges::none_of(order.holders, has_copy)) return;
     for (std::uint32_t part = 0; part < order.signal.committed.parts; ++part) share.parts.push_back({part});

@@ -19,6 +19,8 @@ std::string Need::describe() const {
       return fmt::format("job {} has started on no machine that stays{}", owner, more);
     case Kind::checkpoint:
       return fmt::format("job {} has its checkpoint there{}", owner, more);
+    case Kind::group_checkpoint:
+      return fmt::format("job {} has the checkpoint of a group there{}", owner, more);
     case Kind::cluster:
       return detail;
     case Kind::inputs:
@@ -48,13 +50,13 @@ bool Account::is_met(const Need& need) const {
   });
   // They have gone already, so it is enough that they take nothing with them.
   if (parting_ == Parting::forget) return need.kind < Need::Kind::checkpoint || copies > 0;
-  // The last other machine goes on sharing files until the one that stays has read them and taken them over.
-  if (!need.is_settled || (parting_ == Parting::retire && concerns(need.checked))) return false;
   const std::size_t wanted = need.kind == Need::Kind::start ? 1 : 2;
-  return std::cmp_greater_equal(copies, std::clamp<std::size_t>(remainder_.machines, 1, wanted));
+  return need.is_settled &&
+         std::cmp_greater_equal(copies, std::clamp<std::size_t>(remainder_.machines, 1, wanted));
 }
 
 void Account::enter(const Need& need) {
+  if (parting_ == Parting::halt && need.kind > Need::Kind::group && need.kind != Need::Kind::cluster) return;
   if (!concerns(need.holders) || (!need.is_being_checked && is_met(need))) return;
   // No record names what is set aside, so its loss would go untold once its machine had retired.
   const bool counts_damaged = need.kind == Need::Kind::set_aside && parting_ == Parting::retire;

@@ -11,8 +11,9 @@
 
 namespace troth::keeper {
 
-// To be dropped is to leave the list, being dead, with no word from the operator.
-enum class Parting : std::uint8_t { retire, drain, drop, forget };
+// To be dropped is to leave the list, being dead, with no word from the operator. To halt is to stop along
+// with every other machine, so that all stays where it is.
+enum class Parting : std::uint8_t { retire, drain, halt, drop, forget };
 
 struct Need {
   // Of several, the earliest is told. From `inputs` on they last only as long as it takes to copy files.
@@ -21,6 +22,7 @@ struct Need {
     group,
     start,  // its copies are the machines that can start the job
     checkpoint,
+    group_checkpoint,
     cluster,
     inputs,
     result,

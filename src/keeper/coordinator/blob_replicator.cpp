@@ -18,6 +18,23 @@ constexpr Duration copy_patience = 4s;
 
 }  // namespace
 
+void tell_each(const Leadership& leadership, const Names& machines, const std::string& type,
+               const Json& request, const std::function<void(bool)>& then) {
+  std::set<std::string> addresses;
+  for (const std::string& name : machines) {
+    if (const Roster::Entry* entry = leadership.roster.find(name))
+      addresses.insert(entry->report.member.address);
+  }
+  const auto silent = std::make_shared<std::atomic<std::size_t>>(addresses.size());
+  const std::shared_ptr<void> ending(nullptr, [silent, then](void*) { then(*silent == 0); });
+  for (const std::string& address : addresses) {
+    in_background([caller = leadership.machine.caller, address, type, request, silent, ending] {
+      caller.call(address, type, request, call_timeout);
+      --*silent;
+    });
+  }
+}
+
 BlobReplicator::BlobReplicator(Leadership& leadership, Charge charge)
     : leadership_(leadership), charge_(std::move(charge)), lifetime_(leadership.machine.loop) {}
 
@@ -81,7 +98,9 @@ void BlobReplicator::list_need(Account& account, Need need) {
   if (!account.concerns(need.holders)) return;
   need.detail = problem_;
   need.checked = confirmed();
-  need.is_settled = is_recorded && secure();
+  // The last other machine goes on sharing files until the one that stays has read them and taken them over.
+  const bool is_sharing = account.parting() == Parting::retire && account.concerns(need.checked);
+  need.is_settled = is_recorded && secure() && !is_sharing;
   // One that has restarted since may have its files back.
   std::ranges::copy_if(charge_.lacking, std::back_inserter(need.lacking), [&](const std::string& name) {
     return judged_version_ == roster.version() || condition_of(name).empty();
@@ -135,27 +154,15 @@ void BlobReplicator::note_recorded(Action then) {
 
 // Any later try removes the marks too.
 void BlobReplicator::unmark() {
-  std::map<std::string, std::string> addresses;
-  for (const Copy& copy : charge_.copies) {
-    if (const Roster::Entry* entry = leadership_.roster.find(copy.machine))
-      addresses[copy.machine] = entry->report.member.address;
-  }
   Json request{{"job", charge_.job}, {"life", charge_.life}};
-  if (charge_.is_result) request["result"] = charge_.blobs.front();
-  for (const auto& holder : addresses) {
-    ++unmarkings_;
-    const auto conclude = lifetime_.bind([this](bool answered) {
-      complete_ = complete_ && answered;
-      if (--unmarkings_ == 0 && on_unmarked_) std::exchange(on_unmarked_, {})();
-      leadership_.wake();
-    });
-    in_background([caller = leadership_.machine.caller, address = holder.second, request, conclude] {
-      bool answered = false;
-      const std::shared_ptr<void> ending(nullptr, [&](void*) { conclude(answered); });
-      caller.call(address, request.contains("result") ? "note_done" : "note_accepted", request, call_timeout);
-      answered = true;
-    });
-  }
+  if (charge_.is_result) request["blobs"] = charge_.blobs;
+  ++unmarkings_;
+  tell_each(leadership_, machines_of(charge_.copies), charge_.is_result ? "note_done" : "note_accepted",
+            request, lifetime_.bind([this](bool all_heard) {
+              complete_ = complete_ && all_heard;
+              if (--unmarkings_ == 0 && on_unmarked_) std::exchange(on_unmarked_, {})();
+              leadership_.wake();
+            }));
 }
 
 void BlobReplicator::doubt(Names hints) {
@@ -249,8 +256,13 @@ void BlobReplicator::advance() {
   const bool is_last_copy = wanted == 1 && std::ranges::any_of(charge_.copies, [this](const Copy& copy) {
                               return is_leaving(copy.machine);
                             });
+  std::vector<Blob> unrecorded;
+  std::ranges::copy_if(charge_.blobs, std::back_inserter(unrecorded), [this](const Blob& blob) {
+    return charge_.unrecorded && charge_.unrecorded->contains(blob.hash);
+  });
   const Json request{{"job", charge_.job},
                      {"life", charge_.life},
+                     {"unrecorded", unrecorded},
                      {"blobs", charge_.blobs},
                      {"sources", sources},
                      {"stamp", leadership_.next_stamp()},

@@ -8,6 +8,10 @@
 
 namespace troth::keeper {
 
+// Makes the request of all at once. Another thread then tells `then` whether all have answered.
+void tell_each(const Leadership& leadership, const Names& machines, const std::string& type,
+               const Json& request, const std::function<void(bool)>& then);
+
 class BlobReplicator {
  public:
   struct Charge {
@@ -21,6 +25,8 @@ class BlobReplicator {
     // The catalog has the job as accepted, or for a result as done. Until then holders mark their copies:
     // inputs go if no catalog has the job, and a stopped cluster does not give out the result.
     bool recorded = true;
+    // The hashes of the letters that the catalog does not have yet, which are marked too.
+    std::shared_ptr<const std::set<std::string>> unrecorded{};
   };
 
   BlobReplicator(Leadership& leadership, Charge charge);

@@ -35,6 +35,22 @@ std::set<std::string> kept_names_of(const JobRecord& job, const KeptFile& file) 
   return names;
 }
 
+// Enters a checkpoint as the machines that are not to go read it now.
+void list_parts(const JobRecord& job, const Json& members, const Machine& asker, Account& account) {
+  std::vector<Need> parts(job.checkpoint.parts,
+                          {Need::Kind::checkpoint, job.submission.id, job.checkpointed_on});
+  for (const std::string& name : job.checkpointed_on) {
+    if (account.machines().contains(name)) continue;
+    run_logged([&] {
+      const std::string address =
+          name == asker.self.name ? asker.self.address : members.at("addresses").at(name).get<std::string>();
+      for (const std::uint32_t part : reread_parts(asker.caller, address, job.submission.id, job.checkpoint))
+        parts.at(part).checked.push_back(name);
+    });
+  }
+  for (const Need& part : parts) account.enter(part);
+}
+
 // Whether its answer could differ if something were set aside.
 bool needs_canvass(const Json& request) {
   const std::string type = request.at("type");
@@ -105,6 +121,7 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
       });
       account.enter(need);
     }
+    if (job.held && account.concerns(job.checkpointed_on)) list_parts(job, stored.members, asker, account);
   }
   return account.describe_loss();
 }
@@ -271,6 +288,7 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (type == "status" && request.value("current", false)) return reply_if_current(status(request), reply);
   if (type == "status") return reply(status(request));
   if (type == "submit") return submit(request, reply);
+  if (type == "locate") return reply(locate(request));
   if (type == "lives") return list_lives(request, reply);
   if (type == "forget" && request.value("checks_names", false)) {
     const catalog::Health health = leadership_.catalog.health();
@@ -285,6 +303,28 @@ void Coordinator::handle(const Json& request, const Reply& reply) {
   if (type == "retire") return retire(request.at("machine"), request.value("others", Names()), reply);
   if (type == "delete" && request.value("set_aside", false)) return remove_set_aside(request, reply);
   handle_for_job(request, reply);
+}
+
+Json Coordinator::locate(const Json& request) {
+  const Job* const job = find_job(request.at("job"), request.value("life", ""));
+  if (job == nullptr) return refusal("there is no such job");
+  if (request.contains("checkpoint")) {
+    GroupShelter* const shelter = departures_.shelter_of(*job);
+    if (shelter == nullptr) return refusal("the job does not run");
+    const auto copies = shelter->find_copies(request["checkpoint"]);
+    return copies ? Json{{"copies", *copies}}
+                  : Json{{"again", "the machines are being asked what they keep"}};
+  }
+  Names addresses;
+  for (const KeptFile& file : kept_files(job->record())) {
+    if (std::ranges::count(file.blobs, request.at("hash").get<std::string>(), &Blob::hash) == 0) continue;
+    for (const Copy& copy : file.copies) {
+      if (const Roster::Entry* const entry = roster_.find(copy.machine);
+          entry != nullptr && entry->state != "down")
+        addresses.push_back(entry->report.member.address);
+    }
+  }
+  return {{"addresses", addresses}};
 }
 
 void Coordinator::handle_for_job(const Json& request, const Reply& reply) {

@@ -70,6 +70,8 @@ class Coordinator {
   void submit(const Json& request, const Reply& reply);
   // Answers, and returns false, unless the request may make a new job.
   bool admits(const Json& request, const Submission& submission, const Reply& reply);
+  // Tells a keeper where a job's kept file with that "hash", or a "checkpoint" of its groups, lies now.
+  [[nodiscard]] Json locate(const Json& request);
   void handle_for_job(const Json& request, const Reply& reply);
   // Whether it is to wait until the machines have said what they keep.
   [[nodiscard]] bool awaits_canvass(const Json& request);
@@ -117,7 +119,7 @@ class Coordinator {
   // The jobs that have not ended and are not dormant. Only these cost anything at each report.
   JobsBySequence active_;
   JobQueue queue_{roster_, active_};
-  Departures departures_{leadership_, jobs_, active_, repairer_, on_deposed_};
+  Departures departures_{leadership_, jobs_, active_, repairer_, reign_, on_deposed_};
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted

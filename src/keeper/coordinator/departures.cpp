@@ -18,11 +18,12 @@ constexpr Duration drop_period = 1s;
 }  // namespace
 
 Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active,
-                       Repairer& repairer, Action resign)
+                       Repairer& repairer, std::string reign, Action resign)
     : leadership_(leadership),
       jobs_(jobs),
       active_(active),
       repairer_(repairer),
+      reign_(std::move(reign)),
       resign_(std::move(resign)),
       may_resign_(!leadership.machine.leaves) {
   Roster& roster = leadership.roster;
@@ -196,19 +197,17 @@ Account Departures::account_for(Parting parting, const Names& machines) {
   // A machine that is forgotten is no reason to wait for one that is leaving, which waits for its own files.
   const auto is_up = parting == Parting::forget ? &Roster::is_up : &Roster::stays;
   Account account(parting, machines, {remaining_, std::bind_front(is_up, &leadership_.roster)});
-  // The whole cluster stops, so all stays where it is.
-  if (parting == Parting::drain && noticed_.size() == leadership_.roster.entries().size()) {
-    if (!have_jobs_stopped())
-      account.enter({Need::Kind::cluster, "", machines, "the jobs are saving their work"});
-    return account;
-  }
   if (parting == Parting::retire && !trials_) trials_.emplace(leadership_);
   for (const auto& [id, job] : jobs_) {
     job->list_needs(account);
+    if (GroupShelter* const shelter = shelter_of(*job)) shelter->list_needs(account);
     if (parting == Parting::retire && job->accepted() && !job->ended()) trials_->list_need(*job, account);
   }
   repairer_.list_needs(account);
   if (parting == Parting::drain) list_duties(account);
+  // Any machine may be taking the copies of a final cut, or holding the catalog for it.
+  if (parting == Parting::halt && (!account.lets_all_go() || !have_jobs_stopped()))
+    account.enter({Need::Kind::cluster, "", machines, "the jobs are saving their work"});
   for (const std::string& name : parting == Parting::retire ? machines : Names()) {
     if (const std::string need = need_of_cluster(name); !need.empty())
       account.enter({Need::Kind::cluster, "", {name}, need});
@@ -222,7 +221,8 @@ void Departures::release_drained() {
     if (leaver.cut_by) drained.push_back(name);
   }
   if (drained.empty()) return;
-  const Account account = account_for(Parting::drain, drained);
+  const bool all_go = noticed_.size() == leadership_.roster.entries().size();
+  const Account account = account_for(all_go ? Parting::halt : Parting::drain, drained);
   for (const std::string& name : drained) {
     const Need* const need = account.need_of(name);
     leaving_.at(name).need = need == nullptr ? "" : need->describe();
@@ -253,8 +253,19 @@ void Departures::drop_dead() {
   }
 }
 
+GroupShelter* Departures::shelter_of(const Job& job) {
+  const JobRecord& record = job.record();
+  if (job.ended() || !job.accepted() || job.is_dormant()) return nullptr;
+  return &shelters_.try_emplace(record.sequence, leadership_, job, !record.life.starts_with(reign_))
+              .first->second;
+}
+
 void Departures::tick() {
   take_census();
+  std::erase_if(shelters_, [this](const auto& each) { return !active_.contains(each.first); });
+  for (const auto& [sequence, job] : active_) {
+    if (GroupShelter* const shelter = shelter_of(*job)) shelter->advance();
+  }
   if (now() < gathered_at_) return;
   release_drained();
   drop_dead();

@@ -9,6 +9,7 @@
 // here is in the catalog: the next coordinator learns who is leaving from the reports and the board.
 #pragma once
 
+#include "keeper/coordinator/group_shelter.hpp"
 #include "keeper/coordinator/job_queue.hpp"
 #include "keeper/coordinator/repairer.hpp"
 #include "keeper/coordinator/start_trials.hpp"
@@ -19,7 +20,7 @@ class Departures {
  public:
   // Requires: the tree still has the last coordinator's board.
   Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active, Repairer& repairer,
-             Action resign);
+             std::string reign, Action resign);
 
   // Tells the jobs that run what is asked of them.
   void advance();
@@ -27,6 +28,8 @@ class Departures {
   void tick();
   // What is still needed of those machines, if they go in that way. It sets off the checks that it lacks.
   [[nodiscard]] Account account_for(Parting parting, const Names& machines);
+  // Null unless the job has run, and has not ended.
+  [[nodiscard]] GroupShelter* shelter_of(const Job& job);
   // Why no attempt may begin, or "".
   [[nodiscard]] const std::string& hold_up() const { return hold_up_; }
   // Null if the machine has had no notice, and otherwise what it still waits for.
@@ -55,14 +58,16 @@ class Departures {
   const Jobs& jobs_;
   const JobsBySequence& active_;
   Repairer& repairer_;
+  const std::string reign_;
   const Action resign_;
   const bool may_resign_;  // not if it was elected although it was leaving
   std::uint64_t census_version_ = 0;
   std::map<std::string, Leaving> leaving_;
-  std::map<std::string, std::string> noticed_;  // the boot in which each machine had notice
-  std::optional<StartTrials> trials_;           // while any machine retires
-  std::size_t remaining_ = 0;                   // that neither retire nor have had notice
-  std::size_t staying_ = 0;                     // those of them that are not down
+  std::map<std::uint64_t, GroupShelter> shelters_;  // by sequence
+  std::map<std::string, std::string> noticed_;      // the boot in which each machine had notice
+  std::optional<StartTrials> trials_;               // while any machine retires
+  std::size_t remaining_ = 0;                       // that neither retire nor have had notice
+  std::size_t staying_ = 0;                         // those of them that are not down
   Instant gathered_at_;    // until then, more machines may be about to join those that leave
   Instant gathers_until_;  // at the latest
   std::string hold_up_;

@@ -8,7 +8,6 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr Duration longest_vacating = 10s;
 constexpr Duration longest_cramping = 1s;
 constexpr std::size_t most_wasted_starts = 200;
 // Fetching a part takes two handshakes of the root's machine or the coordinator. A few parts do not show.
@@ -49,7 +48,7 @@ void JobCrew::review(const Look& look, Instant now) {
     if (condition.boot != boot) return true;
     if (!condition.leaves) return false;
     const Instant since = before.try_emplace(name, now).first->second;
-    if (!condition.runs_group || now > since + longest_vacating) return true;
+    if (!condition.runs_group || now > since + condition.patience) return true;
     leaving_since_[name] = since;
     crew_->leaving.push_back(name);
     return false;

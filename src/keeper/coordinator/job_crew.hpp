@@ -12,6 +12,7 @@ class JobCrew {
     std::string boot;  // "" if it is down
     bool leaves = false;
     bool runs_group = false;
+    Duration patience = std::chrono::seconds(10);  // for its final cut
   };
   using Look = std::function<Condition(const std::string& machine)>;
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/seconds.hpp"
 #include "keeper/coordinator/job.hpp"
 
 namespace troth::keeper {
@@ -19,9 +20,12 @@ JobCrew::Look Job::crew_look() const {
     const Roster::Entry* const entry = leadership_.roster.find(name);
     if (entry == nullptr || entry->state == "down") return {};
     const auto share = entry->report.shares.find(record_.submission.id);
-    return {entry->report.member.boot,
-            record_.held || leadership_.roster.is_retiring(name) || reclaimed_.contains(name),
-            share != entry->report.shares.end() && !share->second.group_pids.empty()};
+    JobCrew::Condition condition{
+        entry->report.member.boot,
+        record_.held || leadership_.roster.is_retiring(name) || reclaimed_.contains(name),
+        share != entry->report.shares.end() && !share->second.group_pids.empty()};
+    if (entry->has_notice()) condition.patience = to_duration(entry->report.notice_seconds / 2);
+    return condition;
   };
 }
 

@@ -20,6 +20,7 @@ constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
 // by then.
 constexpr unsigned most_spoilt_moves = 4;
 constexpr Duration shelter_retry = 2s;
+constexpr Duration shelter_reading_period = 6h;
 constexpr double most_seconds_between_frequent_losses = 60;
 
 std::string describe_obstacles(const Grant& grant, const Bid& bid) {
@@ -153,9 +154,21 @@ std::optional<Demand> Job::demand() const {
   for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, hold}) {
     if (each && each->forced) return each;
   }
-  return current_->departure     ? current_->departure
-         : current_->reallotment ? current_->reallotment
-                                 : demand_of_crew();
+  for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, demand_of_crew()}) {
+    if (each) return each;
+  }
+  // It began while no other machine could take its copies.
+  const Names& machines = current_->run.order().machines;
+  const auto is_another = [&](const std::string& name) { return name != machines.front(); };
+  if (machines.size() > 1 || !record_.submission.checkpoints || !current_->running_since ||
+      current_->on_trial || std::ranges::none_of(leadership_.roster.up(false), is_another))
+    return std::nullopt;
+  // If that machine is to work too, one restart does for both.
+  return Demand{.reason = "another machine can now take copies of its checkpoints",
+                .delay = 3s,
+                .patience = FinalCut::longest_patience / 3,
+                .forced = false,
+                .awaits_tasks = true};
 }
 
 bool Job::gives_way() {
@@ -246,7 +259,7 @@ void Job::shelter_checkpoint() {
   const Roster& roster = leadership_.roster;
   if (mover_) {
     if (!mover_->advance()) return;
-    shelter_ = mover_->findings();
+    shelter_ = mover_->findings(shelter_);
     if (const std::string problem = mover_->problem(); !problem.empty()) {
       log_line(fmt::format("job {}: its checkpoint lacks a copy: {}", record_.submission.id, problem));
       sheltered_version_ = 0;
@@ -259,8 +272,10 @@ void Job::shelter_checkpoint() {
     mover_.reset();
     return leadership_.wake();
   }
-  if (!accepted_ || record_.checkpoint.attempt == 0 || sheltered_version_ == roster.version() ||
-      writes_ > 0 || now() < shelters_at_ || std::ranges::count(checkpointed_on_, roster.any_suspect()) > 0)
+  const bool is_unread = now() > shelter_.read_at + shelter_reading_period;
+  if (!accepted_ || record_.checkpoint.attempt == 0 ||
+      (sheltered_version_ == roster.version() && !is_unread) || writes_ > 0 || now() < shelters_at_ ||
+      std::ranges::count(checkpointed_on_, roster.any_suspect()) > 0)
     return;
   sheltered_version_ = roster.version();
   Names staying = roster.up(true);
@@ -289,7 +304,10 @@ void Job::shelter_checkpoint() {
   if (const auto apart = std::ranges::find_if(staying, is_apart);
       apart != staying.end() && std::ranges::none_of(targets, is_apart))
     targets.push_back(*apart);
-  mover_ = std::make_unique<PartMover>(leadership_, idle_order(), PartMover::Charge{sources, targets, 2});
+  const bool rereads =
+      is_unread || !std::ranges::all_of(checkpointed_on_, std::bind_front(&Roster::stays, &roster));
+  mover_ = std::make_unique<PartMover>(leadership_, idle_order(),
+                                       PartMover::Charge{sources, targets, 2, 0, rereads});
   publish(order_prefix, mover_->order());
 }
 

@@ -46,8 +46,7 @@ void Job::list_needs(Account& account) {
     Need part = whole;
     std::ranges::copy(holders, std::back_inserter(part.holders));
     std::ranges::copy_if(holders, std::back_inserter(part.checked), [&](const std::string& name) {
-      return !account.machines().contains(name) && roster.is_up(name) &&
-             roster.find(name)->report.member.boot == shelter_.boots.at(name);
+      return roster.is_up(name) && roster.find(name)->report.member.boot == shelter_.boots.at(name);
     });
     account.enter(part);
   }

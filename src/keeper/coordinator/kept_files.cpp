@@ -14,7 +14,7 @@ BlobReplicator& KeptFiles::add(const KeptFile& file, Names hints, bool recorded)
   return files_
       .try_emplace(file.blobs.front().hash, leadership_,
                    BlobReplicator::Charge{job_, life_, file.blobs, true, file.copies, std::move(hints),
-                                          file.lacking, recorded})
+                                          file.lacking, recorded, unrecorded_})
       .first->second;
 }
 

@@ -8,8 +8,12 @@ namespace troth::keeper {
 // A KeptFile goes by the hash of its first blob.
 class KeptFiles {
  public:
-  KeptFiles(Leadership& leadership, std::string job, std::string life)
-      : leadership_(leadership), job_(std::move(job)), life_(std::move(life)) {}
+  KeptFiles(Leadership& leadership, std::string job, std::string life,
+            std::shared_ptr<const std::set<std::string>> unrecorded = nullptr)
+      : leadership_(leadership),
+        job_(std::move(job)),
+        life_(std::move(life)),
+        unrecorded_(std::move(unrecorded)) {}
 
   // `hints` and `recorded` are as in a BlobReplicator's Charge.
   BlobReplicator& add(const KeptFile& file, Names hints, bool recorded);
@@ -40,6 +44,7 @@ class KeptFiles {
   Leadership& leadership_;
   std::string job_;
   std::string life_;
+  std::shared_ptr<const std::set<std::string>> unrecorded_;  // as in a Charge
   std::map<std::string, BlobReplicator> files_;
 };
 

@@ -164,7 +164,7 @@ Json Mailbox::begin(const Post& fresh) {
   for (const Letter& letter : fresh.letters) {
     file.blobs.push_back(letter.blob);
     kind(fresh.is_emitted).arriving[letter.name] = batch;
-    arriving_hashes_.insert(letter.blob.hash);
+    unrecorded_->insert(letter.blob.hash);
   }
   batches_[batch].post = fresh;
   arriving_.add(file, {fresh.from}, true);
@@ -215,7 +215,8 @@ void Mailbox::record(const std::string& batch) {
         {post.is_emitted, static_cast<std::uint32_t>(kind(post.is_emitted).places.size()), letter.name});
     index({page, static_cast<std::uint32_t>(entries.size() - 1)});
   }
-  write(page);
+  const std::vector<Blob>& blobs = pages_[page].file.blobs;
+  write(page, {blobs.end() - std::ssize(post.letters), blobs.end()});
   drop(batch);
 }
 
@@ -224,21 +225,38 @@ void Mailbox::drop(const std::string& batch) {
   const Post post = std::move(batches_.extract(batch).mapped().post);
   for (const Letter& letter : post.letters) {
     kind(post.is_emitted).arriving.erase(letter.name);
-    arriving_hashes_.erase(letter.blob.hash);
+    if (!keeps(letter.blob.hash)) unrecorded_->erase(letter.blob.hash);
   }
 }
 
 // Writes land in order, so all that was indexed before this one is recorded with it.
-void Mailbox::write(std::uint32_t page) {
+void Mailbox::write(std::uint32_t page, const std::vector<Blob>& fresh) {
   if (is_erased_) return;
+  const Action show =
+      [this, &writing = writings_.emplace_back(Writing{sent_.places.size(), emitted_.places.size()})] {
+        for (writing.is_over = true; !writings_.empty() && writings_.front().is_over; writings_.pop_front()) {
+          sent_.recorded = writings_.front().sent;
+          emitted_.recorded = writings_.front().emitted;
+        }
+        leadership_.wake();
+      };
   leadership_.ledger.write(mail_key(life_, page), pages_[page].text(),
-                           lifetime_.bind([this, page, copies = pages_[page].file.copies,
-                                           sent = sent_.places.size(), emitted = emitted_.places.size()] {
+                           lifetime_.bind([this, page, fresh, copies = pages_[page].file.copies, show] {
                              recorded_copies_[page] = copies;
-                             sent_.recorded = sent;
-                             emitted_.recorded = emitted;
-                             leadership_.wake();
+                             fresh.empty() ? show() : tell_holders(page, fresh, show);
                            }));
+}
+
+// Any later try removes the marks too.
+void Mailbox::tell_holders(std::uint32_t page, const std::vector<Blob>& fresh, const Action& then) {
+  for (const Blob& blob : fresh) unrecorded_->erase(blob.hash);
+  const auto conclude =
+      lifetime_.bind([this, page, then, was_busy = replicator_of(page).busy()](bool all_heard) {
+        if (was_busy || !all_heard) replicator_of(page).reread();
+        then();
+      });
+  tell_each(leadership_, machines_of(replicator_of(page).copies()), "note_done",
+            {{"job", job_}, {"blobs", fresh}}, conclude);
 }
 
 // The new page is written first, so that the catalog never lacks a letter.

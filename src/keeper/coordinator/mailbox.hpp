@@ -1,13 +1,15 @@
 // One job's messages and emitted files; folder/letter.hpp has the requests. For the loop's thread only.
 //
 // Invariants:
-// 1. The catalog gets a letter once two machines have synced it, and nobody is told of it before that. A copy
-//    that the catalog lacks is set aside until the job is deleted.
+// 1. The catalog gets a letter once two machines have synced it. Until then its copies are provisional, and
+//    nobody is told of it before their holders have been. A provisional copy goes when its job is over.
 // 2. The first letter of a name that is written stays its only one.
 // 3. None is written after the job's end has been, so whoever sees that end has seen them all.
 // 4. A letter of which no copy can be had holds up no other. It moves to a page of its own, which goes on
 //    naming the machines that had it.
 #pragma once
+
+#include <list>
 
 #include "folder/letter.hpp"
 #include "keeper/coordinator/kept_files.hpp"
@@ -39,7 +41,6 @@ class Mailbox {
   void erase();
   [[nodiscard]] KeptFiles& files() { return files_; }
   [[nodiscard]] bool keeps(const std::string& hash) const { return hashes_.contains(hash); }
-  [[nodiscard]] bool awaits(const std::string& hash) const { return arriving_hashes_.contains(hash); }
   void list_needs(Account& account);
   // Adds them with the holders that the catalog has.
   void list_files(std::vector<KeptFile>& files) const;
@@ -60,6 +61,12 @@ class Mailbox {
     Post post;
     Instant asked_at;
   };
+  // How many letters of each kind are recorded once this write is over, and all before it.
+  struct Writing {
+    std::size_t sent = 0;
+    std::size_t emitted = 0;
+    bool is_over = false;
+  };
 
   [[nodiscard]] Kind& kind(bool is_emitted) { return is_emitted ? emitted_ : sent_; }
   [[nodiscard]] const Kind& kind(bool is_emitted) const { return is_emitted ? emitted_ : sent_; }
@@ -74,7 +81,9 @@ class Mailbox {
   [[nodiscard]] std::uint32_t shelve(const std::string& batch);
   void record(const std::string& batch);
   void drop(const std::string& batch);
-  void write(std::uint32_t page);
+  // `fresh` are the letters that it adds to the page.
+  void write(std::uint32_t page, const std::vector<Blob>& fresh = {});
+  void tell_holders(std::uint32_t page, const std::vector<Blob>& fresh, const Action& then);
 
   Leadership& leadership_;
   const std::string job_;
@@ -84,14 +93,15 @@ class Mailbox {
   std::vector<std::vector<Copy>> recorded_copies_;  // of each page
   std::map<Names, std::uint32_t> open_pages_;       // by their holders
   std::set<std::string> hashes_;
-  std::set<std::string> arriving_hashes_;
+  const std::shared_ptr<std::set<std::string>> unrecorded_ = std::make_shared<std::set<std::string>>();
+  std::list<Writing> writings_;
   std::set<std::string> resent_;  // the hashes of lost letters that their senders have put on a machine again
   bool is_erased_ = false;
   Kind sent_;
   Kind emitted_;
   std::map<std::string, Batch> batches_;
-  KeptFiles files_{leadership_, job_, life_};
-  KeptFiles arriving_{leadership_, job_, life_};
+  KeptFiles files_{leadership_, job_, life_, unrecorded_};
+  KeptFiles arriving_{leadership_, job_, life_, unrecorded_};
 };
 
 }  // namespace troth::keeper

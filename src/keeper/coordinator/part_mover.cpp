@@ -29,6 +29,11 @@ Order moving_order(Order order, const Roster& roster, const PartMover::Charge& c
 
 }  // namespace
 
+std::vector<std::uint32_t> reread_parts(const Caller& caller, const std::string& address,
+                                        const std::string& job, const Checkpoint& checkpoint) {
+  return caller.call(address, "reread_parts", {{"job", job}, {"checkpoint", checkpoint}}).at("parts");
+}
+
 PartMover::PartMover(Leadership& leadership, Order order, Charge charge)
     : leadership_(leadership),
       charge_(std::move(charge)),
@@ -46,6 +51,7 @@ bool PartMover::advance() {
   const bool is_patient =
       !silent.empty() && now() < began_ + inventory_patience + 4 * leadership_.tree.allowance();
   if (!silent.empty() && !is_patient) problem_ = silent + " does not say which parts it has";
+  if (readings_ > 0) return false;
   if (!is_patient || !targets_.contains(silent)) begin_moves();
   return moves_ == 0 && (!is_patient || is_complete());
 }
@@ -62,6 +68,7 @@ std::string PartMover::hear_machines() {
         parts_[part.domain].holders.push_back(name);
         if (std::ranges::count(share->own_parts, part.domain) > 0) parts_[part.domain].saver = name;
       }
+      if (charge_.rereads && targets_.contains(name) && !share->parts.empty()) reread(name);
     } else if (share != nullptr && share->verdict.trouble != Trouble::none) {
       problem_ = fmt::format("on {}, {}", name, share->verdict.text);
     } else if (run_.has_lost(position)) {
@@ -73,6 +80,25 @@ std::string PartMover::hear_machines() {
     }
   }
   return silent;
+}
+
+void PartMover::reread(const std::string& target) {
+  ++readings_;
+  const auto conclude = lifetime_.bind([this, target](const std::vector<std::uint32_t>& sound) {
+    --readings_;
+    for (std::uint32_t part = 0; part < parts_.size(); ++part) {
+      if (std::ranges::count(sound, part) == 0 && std::erase(parts_[part].holders, target) > 0)
+        problem_ = target + " cannot read a part";
+    }
+    leadership_.wake();
+  });
+  in_background([caller = leadership_.machine.caller,
+                 address = leadership_.roster.find(target)->report.member.address,
+                 job = order().submission.id, checkpoint = order().restore, conclude] {
+    std::vector<std::uint32_t> sound;
+    run_logged([&] { sound = reread_parts(caller, address, job, checkpoint); });
+    conclude(sound);
+  });
 }
 
 // A part goes to the target that would otherwise load the fewest.
@@ -156,8 +182,8 @@ bool PartMover::is_complete() const {
   return std::ranges::all_of(parts_, [this](const Part& part) { return is_placed(part); });
 }
 
-Shelter PartMover::findings() const {
-  Shelter found{version_};
+Shelter PartMover::findings(const Shelter& before) const {
+  Shelter found{.version = version_, .read_at = charge_.rereads ? began_ : before.read_at};
   std::ranges::transform(parts_, std::back_inserter(found.holders), &Part::holders);
   for (std::size_t position = 0; position < order().machines.size(); ++position)
     found.boots[order().machines[position]] = order().boots[position];

@@ -2,7 +2,8 @@
 // keep it while it does not run. For the loop's thread only.
 //
 // The machines get an order in which none works, and report which parts they have. The next order ends it,
-// and makes them refuse what is still on its way. So a mover may be dropped at any time, and deletes nothing.
+// and makes them refuse what is still on its way. So a mover may be dropped at any time. It deletes
+// nothing that is sound.
 #pragma once
 
 #include "keeper/coordinator/leadership.hpp"
@@ -15,7 +16,12 @@ struct Shelter {
   std::uint64_t version = 0;                 // of the roster, when the machines were asked
   std::vector<Names> holders;                // of each part
   std::map<std::string, std::string> boots;  // in which they had it
+  Instant read_at = now();                   // from the disks
 };
+
+// Has a keeper read its parts of the checkpoint from the disk, and returns the sound ones. Blocks and throws.
+[[nodiscard]] std::vector<std::uint32_t> reread_parts(const Caller& caller, const std::string& address,
+                                                      const std::string& job, const Checkpoint& checkpoint);
 
 class PartMover {
  public:
@@ -24,6 +30,7 @@ class PartMover {
     Names targets;
     std::size_t copies = 1;  // of each part, among the targets, and not all in one failure domain
     std::size_t turn = 0;    // another one prefers other sources
+    bool rereads = false;    // the parts that targets have count only once they have been read
   };
 
   // `order` is the job's between attempts. Requires: the targets are up.
@@ -38,7 +45,7 @@ class PartMover {
   [[nodiscard]] bool has_moved_any() const { return has_moved_any_; }
   // The targets that have parts, and the sources that may have some which those lack.
   [[nodiscard]] Names needed() const;
-  [[nodiscard]] Shelter findings() const;
+  [[nodiscard]] Shelter findings(const Shelter& before) const;
 
  private:
   struct Part {
@@ -50,6 +57,7 @@ class PartMover {
 
   // Returns a machine that has yet to say what it has, or "". A target comes first.
   std::string hear_machines();
+  void reread(const std::string& target);
   void begin_moves();
   void move(std::uint32_t part, const std::string& source, const std::string& target);
   // Those of the targets that have it, one for each.
@@ -67,7 +75,8 @@ class PartMover {
   Lifetime lifetime_;
   std::vector<Part> parts_;
   std::set<std::string> heard_;
-  std::size_t moves_ = 0;  // under way
+  std::size_t moves_ = 0;     // under way
+  std::size_t readings_ = 0;  // the same
   bool has_moved_any_ = false;
   std::string problem_;
 };

@@ -52,7 +52,7 @@ void Repairer::tell_holders(const Job& job, Action then) {
     then();
   });
   in_background([caller = leadership_.machine.caller, addresses, conclude,
-                 request = Json{{"job", record.submission.id}, {"result", record.result}}] {
+                 request = Json{{"job", record.submission.id}, {"blobs", std::vector{record.result}}}] {
     for (const std::string& address : addresses)
       run_logged([&] { caller.call(address, "note_done", request, holder_patience); });
     conclude();
@@ -141,7 +141,7 @@ Lives Repairer::take_revived(Told& told) const {
   return done;
 }
 
-Job* Repairer::job_of(const Stray& stray) const {
+const Job* Repairer::job_of(const Stray& stray) const {
   const auto found = jobs_.find(stray.job);
   return found != jobs_.end() && found->second->record().life == stray.life ? found->second.get() : nullptr;
 }
@@ -213,10 +213,8 @@ bool Repairer::is_canvassing() {
 
 bool Repairer::is_set_aside(const Stray& stray) const {
   if (is_spent(stray) || (!stray.life.empty() && deleted_.lives.contains(stray.life))) return false;
-  if (Job* const job = job_of(stray))
-    return stray.is_annex ? !job->mailbox().awaits(stray.blob.hash)
-                          : stray.is_result && !stray.is_provisional;
-  if (stray.is_annex) return true;
+  if (stray.is_annex) return !stray.token.empty() || !stray.is_provisional;
+  if (job_of(stray) != nullptr) return stray.is_result && !stray.is_provisional;
   return stray.is_result || (!stray.life.empty() && !is_early(stray.life));
 }
 
@@ -236,7 +234,12 @@ std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
 }
 
 void Repairer::list_needs(Account& account) {
-  copier_.list_needs(set_aside(""), account);
+  Names unheard;
+  std::ranges::copy_if(account.machines(), std::back_inserter(unheard), [this](const std::string& name) {
+    const Roster::Entry* const entry = leadership_.roster.find(name);
+    return entry != nullptr && entry->state == "down" && strays_on(*entry) == nullptr;
+  });
+  copier_.list_needs(set_aside(""), unheard, account);
   if (!awaits_any()) return;
   account.enter({.kind = Need::Kind::unheard,
                  .holders = {account.machines().begin(), account.machines().end()},
@@ -301,8 +304,8 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     if (entry.state != "up" || asked_.contains(name)) continue;
     Told& told = told_[name];
     Json request{{"boot", member.boot}};
-    if (told.boot != member.boot) {
-      told = {member.boot};
+    if (told.boot != member.boot) told = {member.boot};
+    if (!std::exchange(told.is_briefed, true)) {
       request["standing"] = standing_results();
       request["done"] = done_lives();
     }
@@ -341,8 +344,13 @@ std::vector<Repairer::Release> Repairer::due_releases() {
 
 // `answer` is null if there was none.
 void Repairer::note_answer(const std::string& machine, const Json& answer) {
-  if (answer.is_null()) return (void)told_.erase(machine);
   Told& told = told_.at(machine);
+  if (answer.is_null()) {
+    // What it last said is all that is known of it, should it have died.
+    told = {.boot = told.boot, .strays = std::move(told.strays)};
+    if (!told.strays) told_.erase(machine);
+    return;
+  }
   if (answer.contains("knew_deleted")) {
     told.knew_deleted = answer["knew_deleted"];
     for (const auto& [id, job] : jobs_) {

@@ -60,6 +60,7 @@ class Repairer {
     Lives knew_deleted;                          // before it had heard from this coordinator
     std::map<std::string, std::string> revived;  // the ids of those that the catalog has, by life
     std::set<std::string> undeleted;             // those that are set aside, once it has been told
+    bool is_briefed = false;                     // on the jobs that are done
   };
   // A job that the catalog lacks, and whose result remains.
   struct Lost {
@@ -75,7 +76,7 @@ class Repairer {
   [[nodiscard]] std::vector<Release> due_releases();
   [[nodiscard]] Names standing_results() const;
   [[nodiscard]] Lives done_lives() const;
-  [[nodiscard]] Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
+  [[nodiscard]] const Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
   [[nodiscard]] bool is_spent(const Stray& stray) const;
   [[nodiscard]] bool is_set_aside(const Stray& stray) const;
   [[nodiscard]] const std::vector<Stray>* strays_on(

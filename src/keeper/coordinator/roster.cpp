@@ -117,6 +117,7 @@ void Roster::on_report(const Report& report) {
   } else if (restarted || entry.state != "up") {
     set_state(name, "up");
   }
+  entry.has_notice() ? (void)noticed_.insert(name) : (void)noticed_.erase(name);
   on_change_();
 }
 
@@ -263,6 +264,7 @@ void Roster::set_state(const std::string& name, const std::string& state) {
     log_line(fmt::format("{} is {}", name, state));
   entry.down_since = state == "down" ? std::min(entry.down_since, now()) : Instant::max();
   entry.state = state;
+  if (state == "down") noticed_.erase(name);
   if (state == "suspect") {
     suspects_[name] = now();
   } else {

@@ -90,6 +90,7 @@ class Roster {
   [[nodiscard]] bool stays(const std::string& name) const { return is_up(name) && !is_retiring(name); }
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
+  [[nodiscard]] bool has_leavers() const { return !retiring_.empty() || !noticed_.empty(); }
   [[nodiscard]] bool has_lingering() const;
   // So does one that is yet to be retired.
   [[nodiscard]] bool lingers(const std::string& name) const {
@@ -142,6 +143,7 @@ class Roster {
     bool lingers = false;
   };
   std::map<std::string, Retirement> retiring_;
+  std::set<std::string> noticed_;  // and not down
   struct Departure {
     std::string name;
     Instant until = Instant::max();

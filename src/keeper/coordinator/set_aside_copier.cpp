@@ -43,11 +43,13 @@ void SetAsideCopier::take(const std::vector<SetAside>& entries) {
   std::erase_if(repairs_, [&](const auto& each) { return !wanted.contains(each.first); });
 }
 
-void SetAsideCopier::list_needs(const std::vector<SetAside>& entries, Account& account) {
+void SetAsideCopier::list_needs(const std::vector<SetAside>& entries, const Names& unheard,
+                                Account& account) {
   for (const SetAside& entry : entries) {
     for (const KeptFile& file : entry.kept_files()) {
       Need need{entry.state == "unlisted" ? Need::Kind::letters : Need::Kind::set_aside, entry.name,
                 machines_of(file.copies)};
+      std::ranges::copy(unheard, std::back_inserter(need.holders));
       if (!account.concerns(need.holders)) continue;
       Repair& repair = repair_of(entry, file);
       repair.is_in_account = true;

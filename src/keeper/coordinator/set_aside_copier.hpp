@@ -15,8 +15,9 @@ class SetAsideCopier {
   void take(const std::vector<SetAside>& entries);
   // Copies a few at a time. Returns whether one has got its copies since the last call.
   [[nodiscard]] bool advance();
-  // A machine's list is no check, so this has the copies checked of whatever concerns the account.
-  void list_needs(const std::vector<SetAside>& entries, Account& account);
+  // A machine's list is no check, so this has the copies checked of whatever concerns the account. Any
+  // may be on the `unheard` too.
+  void list_needs(const std::vector<SetAside>& entries, const Names& unheard, Account& account);
 
  private:
   struct Repair {

@@ -26,6 +26,11 @@ class Dispatcher {
   // A `groups` message of the trunk's, whose files are in `folder`.
   void take_requests(const Json& message, const fs::path& folder);
   void tick();
+  // These two are as for a GroupPlan.
+  void inherit(const GroupOrder& order) { plan_.inherit(order, now()); }
+  [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const {
+    return plan_.checkpoints_in_use();
+  }
 
   [[nodiscard]] const std::string& identity() const { return identity_; }
   // Of the CPU, these add only what the trunk's earlier attempts have not reported.

@@ -78,10 +78,16 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   publish(group);
 }
 
-// One is enough, since the loss of both copies costs only this group its work.
+// One for each machine is enough, since the loss of both copies costs only this group its work. Machines in
+// several failure domains keep each other's copies.
 void GroupPlan::mend_partners(Group& group) {
   GroupOrder& order = group.order;
-  if (order.machines.size() != 1) return;
+  const auto is_apart = [&](const std::string& name) {
+    return hands_.at(name).report.failure_domain != hand_of(group).report.failure_domain;
+  };
+  const bool is_wide = order.machines.size() > 1;
+  if (is_wide && order.partners.empty() && (!spans_domains_ || std::ranges::any_of(order.machines, is_apart)))
+    return;
   const std::string& own = order.machines.front();
   // At least half of the machines are fed, if any is starved.
   const auto will_do = [this](const Hand& hand, Duration patience = {}) {
@@ -89,23 +95,24 @@ void GroupPlan::mend_partners(Group& group) {
     return hand.heard && (!hand.leaving || staying_.empty()) &&
            !(starves && cores_are_own_ && staying_.size() > 2);
   };
-  if (!order.partners.empty() && is_heard(order.partners.front()) &&
-      will_do(hands_.at(order.partners.front()), group.moves_by ? 0s : patience_with_starved_partner))
-    return;
+  const auto still_does = [&](const std::string& name) {
+    return is_heard(name) && will_do(hands_.at(name), group.moves_by ? 0s : patience_with_starved_partner);
+  };
+  if (!order.partners.empty() && std::ranges::all_of(order.partners, still_does)) return;
   Locations all;
   for (const auto& [name, hand] : hands_) {
     if (name == own || will_do(hand)) all.push_back({name, hand.report.failure_domain});
   }
   Names best = spare_order(own, all);
+  if (is_wide) std::erase_if(best, std::not_fn(is_apart));
   // A holder has most of the next checkpoint already.
-  const auto is_apart = [&](const std::string& name) {
-    return hands_.at(name).report.failure_domain != hand_of(group).report.failure_domain;
-  };
   std::ranges::stable_partition(
       best, [&, can_be_apart = !best.empty() && is_apart(best.front())](const auto& name) {
         return std::ranges::count(order.holders, name) > 0 && is_apart(name) == can_be_apart;
       });
-  const Names chosen = best.empty() ? Names() : Names{best[group.partner_shift % best.size()]};
+  Names chosen;
+  while (chosen.size() < std::min(order.machines.size(), best.size()))
+    chosen.push_back(best[(group.partner_shift + chosen.size()) % best.size()]);
   if (std::exchange(order.partners, chosen) != chosen) publish(group);
 }
 

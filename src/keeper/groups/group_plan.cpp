@@ -156,6 +156,9 @@ void GroupPlan::advance(Instant now) {
     if (hand.heard && !hand.report.share.token.empty()) reported_tokens_.insert(hand.report.share.token);
     all_heard = all_heard && hand.heard;
   }
+  spans_domains_ = std::ranges::any_of(staying_, [this](const std::string& name) {
+    return hands_.at(name).report.failure_domain != hands_.at(staying_.front()).report.failure_domain;
+  });
   if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
   if (now < census_until_ || !knows_wants_ || !failure_.empty()) return;
   is_in_charge_ = true;
@@ -181,9 +184,8 @@ std::size_t GroupPlan::batch_size(const Hand& hand, std::size_t width) const {
 
 GroupPlan::Group& GroupPlan::add_group(std::vector<Bundle> bundles, Instant now) {
   const std::string id = draw_();
-  return groups_[id] = {
-             .order = {.id = id, .bundles = std::move(bundles), .identity = identity_, .held_as = id},
-             .began = now};
+  return groups_[id] = {.order = {.id = id, .bundles = std::move(bundles), .identity = identity_},
+                        .began = now};
 }
 
 Names GroupPlan::find_idle(Instant now) {
@@ -316,6 +318,15 @@ Tally GroupPlan::tally() const {
   for (const auto& [name, hand] : hands_) total.peak_bytes += hand.peak_bytes;
   total.groups.out = wanted_.size();
   return total;
+}
+
+std::optional<std::set<Checkpoint>> GroupPlan::checkpoints_in_use() const {
+  if (!is_in_charge_) return std::nullopt;
+  std::set<Checkpoint> checkpoints;
+  for (const auto& [id, group] : groups_) {
+    if (group.stage < Stage::fetching) checkpoints.insert(group.order.signal.committed);
+  }
+  return checkpoints;
 }
 
 std::set<std::string> GroupPlan::hashes_in_use() const {

@@ -47,6 +47,11 @@ class GroupPlan {
   void lose(const std::string& machine);
   void repeat_orders(const std::string& machine) { untold_.insert(machine); }
 
+  // An earlier plan's group, whose checkpoint may lie outside the crew.
+  void inherit(const GroupOrder& order, Instant now) { adopt("", order, now); }
+  // Those that its groups would go on from. None until it is in charge.
+  [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const;
+
   void advance(Instant now);
   // For each machine whose orders have changed, all of them.
   [[nodiscard]] std::map<std::string, std::vector<GroupOrder>> take_orders();
@@ -189,7 +194,8 @@ class GroupPlan {
   const std::function<std::string()> draw_;
   Instant census_until_;  // nothing is assigned before all have said what they run, or before this
   std::map<std::string, Hand, NaturalOrder> hands_;
-  Names staying_;  // that are heard
+  Names staying_;               // that are heard
+  bool spans_domains_ = false;  // those are in several failure domains
   std::map<std::string, Group> groups_;
   std::map<std::string, std::pair<std::uint64_t, Request>> wanted_;  // by key, with its turn
   std::uint64_t last_turn_ = 0;

@@ -1,7 +1,11 @@
 #include "keeper/groups/hand.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "keeper/ask_coordinator.hpp"
+#include "keeper/groups/group_stores.hpp"
 #include "launch/groups.hpp"
 
 namespace troth::keeper {
@@ -10,44 +14,24 @@ namespace {
 
 constexpr std::chrono::minutes idle_bundle_life{1};
 
-// Beside a group's checkpoint: whose it is, so that a later dispatcher can use it.
-fs::path note_of(const Machine& machine, const std::string& store) {
-  return machine.checkpoints.root() / store / "group";
-}
-
-Names stores_of(const Machine& machine, const std::string& job) {
-  Names stores = machine.checkpoints.jobs();
-  std::erase_if(stores, [&](const std::string& store) { return !store.starts_with(job + group_mark); });
-  return stores;
-}
-
-std::vector<GroupOrder> orders_on_disk(Machine& machine, const Order& job) {
-  std::vector<GroupOrder> orders;
-  for (const std::string& store : stores_of(machine, job.submission.id)) {
-    try {
-      const Json note = Json::parse(read_whole_file(note_of(machine, store)));
-      if (note.at("life") != job.life) throw std::runtime_error("it is another job's");
-      orders.push_back(note.at("order"));
-    } catch (const std::exception&) {
-      machine.checkpoints.remove(store);
+// Each machine of a group fetches its share of the parts, which each of `holders` lists. The first is this
+// machine. The coordinator knows where the parts of those that have left the crew lie now.
+void fetch_group_parts(const Machine& machine, const std::string& life,
+                       const std::vector<GroupCopy>& holders) {
+  const GroupCopy& own = holders.front();
+  std::optional<std::vector<GroupCopy>> sheltered;
+  for (const std::uint32_t part : own.parts) {
+    if (fetch_group_part(machine, own.store, own.order.token, holders, part).empty()) continue;
+    if (!sheltered) {
+      const Json answer = ask_coordinator(
+          machine, "locate", {{"job", job_of(own.store)}, {"life", life}, {"checkpoint", own.checkpoint()}});
+      sheltered =
+          answer.is_null() ? std::vector<GroupCopy>() : answer.at("copies").get<std::vector<GroupCopy>>();
     }
-  }
-  return orders;
-}
-
-// Each machine of a group fetches its share of the parts. One that nobody gives is simply missing.
-void fetch_group_parts(const Machine& machine, Json request, const std::vector<std::uint32_t>& parts,
-                       const Names& sources) {
-  for (const std::uint32_t part : parts) {
-    request["part"] = part;
-    for (const std::string& source : sources) {
-      try {
-        (void)machine.caller.call(source, "give_part", request);
-        break;
-      } catch (const std::exception&) {
-        continue;
-      }
-    }
+    if (const std::string error = fetch_group_part(machine, own.store, own.order.token, *sheltered, part);
+        !error.empty())
+      log_line(
+          fmt::format("group {} starts afresh, for lack of a part of its checkpoint: {}", own.store, error));
   }
 }
 
@@ -74,9 +58,7 @@ Hand::~Hand() {
   machine_.janitor.post([folder = folder_] { folder.remove(); });
 }
 
-void Hand::remove_checkpoints(Machine& machine, const std::string& job) {
-  for (const std::string& store : stores_of(machine, job)) machine.checkpoints.remove(store);
-}
+void Hand::remove_checkpoints(Machine& machine, const std::string& job) { remove_group_stores(machine, job); }
 
 bool Hand::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {
   if (!uplink_.admit(dispatcher, request)) return false;
@@ -116,18 +98,10 @@ void Hand::hold(const GroupOrder& order, const GroupOrder& before) {
   if (!is_new && order.signal.committed == before.signal.committed &&
       order.signal.abandoned_epoch == before.signal.abandoned_epoch)
     return;
-  const GroupOrder idle{
-      .id = order.id,
-      .bundles = order.bundles,
-      .identity = order.identity,
-      .holders = order.holders,
-      .held_as = order.held_as,
-      .signal = {.attempt = order.signal.committed.attempt, .committed = order.signal.committed}};
-  machine_.janitor.post([&machine = machine_, store = store_of(order.id), token = order.token,
-                         signal = order.signal, is_new, note = Json{{"life", job_.life}, {"order", idle}}] {
-    is_new ? (void)machine.checkpoints.begin_attempt(store, token, signal.committed)
-           : machine.checkpoints.collect(store, signal);
-    if (signal.committed.attempt != 0) replace_file(note_of(machine, store), to_text(note));
+  machine_.janitor.post([&machine = machine_, store = store_of(order.id), life = job_.life, order, is_new] {
+    is_new ? (void)machine.checkpoints.begin_attempt(store, order.token, order.signal.committed)
+           : machine.checkpoints.collect(store, order.signal);
+    if (order.signal.committed.attempt != 0) note_group(machine, store, life, order);
   });
 }
 
@@ -146,30 +120,28 @@ void Hand::prepare(const GroupOrder& order) {
         reporter_.request();
       });
   const Checkpoint& restore = order.signal.committed;
-  std::vector<std::uint32_t> parts;
+  std::set<std::uint32_t> parts;
   for (std::uint32_t part = 0; part < restore.parts; ++part) {
     if (order.machines[part * order.machines.size() / restore.parts] == machine_.self.name)
-      parts.push_back(part);
+      parts.insert(part);
   }
   // It sends only what is lacking, so this machine comes first. Otherwise the one that may be slow comes
   // last.
-  Names sources;
-  for (const std::string& holder : order.holders) sources.insert(sources.begin(), around_.address_of(holder));
-  std::ranges::stable_partition(sources,
-                                [this](const std::string& each) { return each == machine_.self.address; });
-  const Json request{{"job", store_of(order.held_as)},
-                     {"as", store_of(order.id)},
-                     {"attempt", order.token},
-                     {"checkpoint", restore},
-                     {"address", machine_.self.address}};
+  const GroupOrder brief{.token = order.token, .signal = order.signal};
+  std::vector<GroupCopy> holders{{brief, machine_.self.address, store_of(order.id), parts}};
+  for (auto holder = order.holders.rbegin(); holder != order.holders.rend(); ++holder) {
+    if (*holder != machine_.self.name)
+      holders.push_back({brief, around_.address_of(*holder), store_of(order.id), parts});
+  }
   const auto fetch = [&machine = machine_, folder = folder_, bundles = order.bundles,
-                      from = uplink_.dispatcher(), relay = uplink_.foreman(), request, parts, sources, then] {
+                      from = uplink_.dispatcher(), relay = uplink_.foreman(), life = job_.life, holders,
+                      then] {
     Names paths;
     try {
       for (const Bundle& bundle : bundles)
         paths.insert(paths.end(),
                      {folder.obtain(bundle.tasks, from, relay), folder.obtain(bundle.values, from, relay)});
-      fetch_group_parts(machine, request, parts, sources);
+      fetch_group_parts(machine, life, holders);
       then(paths, std::string());
     } catch (const std::exception& error) {
       then(paths, std::string(error.what()));
@@ -225,10 +197,15 @@ void Hand::pass_on_order() {
   if (!attempt_ || !attempt_->share().prepared || order.layout.is_null()) return;
   attempt_->follow_layout(order.layout);
   attempt_->follow(order.signal);
-  if (order.machines.size() > 1 || std::exchange(partners_, order.partners) == order.partners) return;
-  Names addresses;
-  std::ranges::transform(order.partners, std::back_inserter(addresses), around_.address_of);
-  attempt_->use_partners(addresses);
+  const Names& machines = order.machines;
+  // The layout has given several machines each other.
+  if (machines.size() > 1 && order.partners.empty() && !partners_) return;
+  if (std::exchange(partners_, order.partners) == order.partners) return;
+  const Names& takers = order.partners.empty() ? machines : order.partners;
+  const auto position =
+      static_cast<std::size_t>(std::ranges::find(machines, machine_.self.name) - machines.begin());
+  const std::string& taker = takers[(position + 1) % takers.size()];
+  attempt_->use_partners(taker == machine_.self.name ? Names() : Names{around_.address_of(taker)});
 }
 
 void Hand::take_result(const Json& message, const fs::path& folder) {
@@ -251,6 +228,7 @@ void Hand::take_result(const Json& message, const fs::path& folder) {
 
 void Hand::end_attempt() {
   if (attempt_) around_.on_share();
+  if (!share_.token.empty()) reporter_.request();
   attempt_.reset();
   partners_.reset();
   running_.clear();

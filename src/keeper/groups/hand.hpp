@@ -4,6 +4,7 @@
 
 #include "keeper/groups/bundle_folder.hpp"
 #include "keeper/groups/crew_uplink.hpp"
+#include "keeper/groups/group_stores.hpp"
 
 namespace troth::keeper {
 
@@ -38,7 +39,7 @@ class Hand {
 
  private:
   [[nodiscard]] std::string store_of(const std::string& id) const {
-    return job_.submission.id + group_mark + id;
+    return group_store(job_.submission.id, id);
   }
   void follow(const std::vector<GroupOrder>& orders);
   void hold(const GroupOrder& order, const GroupOrder& before);

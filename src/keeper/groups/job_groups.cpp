@@ -1,5 +1,7 @@
 #include "keeper/groups/job_groups.hpp"
 
+#include "keeper/ask_coordinator.hpp"
+
 namespace troth::keeper {
 
 Order JobGroups::order() const {
@@ -53,8 +55,33 @@ void JobGroups::on_requests(const Json& message, const fs::path& folder) {
     dispatcher_.reset();
     dispatcher_ = std::make_unique<Dispatcher>(machine_, now, identity, addresses(), trunk_);
     follow_board();
+    held_requests_.reset();
+    if (now.attempt > 1) inherit_groups();
   }
-  if (dispatcher_) dispatcher_->take_requests(message, folder);
+  const Action take = [this, message, folder, token = trunk_()->share().token] {
+    if (dispatcher_ && trunk_() != nullptr && trunk_()->share().token == token)
+      dispatcher_->take_requests(message, folder);
+  };
+  held_requests_ ? held_requests_->push_back(take) : take();
+}
+
+void JobGroups::inherit_groups() {
+  held_requests_ = std::make_shared<std::vector<Action>>();
+  const auto then = lifetime_.bind([this, held = held_requests_](const std::vector<GroupCopy>& copies) {
+    if (held != held_requests_ || !dispatcher_) return;
+    for (const GroupCopy& copy : copies) dispatcher_->inherit(copy.order);
+    held_requests_.reset();
+    for (const Action& take : *held) take();
+  });
+  in_background([&machine = machine_,
+                 request = Json{{"job", job_}, {"life", life_}, {"checkpoint", Checkpoint()}}, then] {
+    std::vector<GroupCopy> copies;
+    run_logged([&] {
+      if (const Json answer = ask_coordinator(machine, "locate", request); !answer.is_null())
+        copies = answer.at("copies");
+    });
+    then(copies);
+  });
 }
 
 bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {

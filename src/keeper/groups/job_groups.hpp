@@ -17,7 +17,8 @@ class JobGroups {
         tree_(tree),
         job_(std::move(job)),
         trunk_(std::move(trunk)),
-        on_share_(std::move(on_share)) {}
+        on_share_(std::move(on_share)),
+        lifetime_(machine.loop) {}
 
   void follow_board();
   void tick();
@@ -28,6 +29,10 @@ class JobGroups {
 
   // Null unless a group runs here.
   [[nodiscard]] const Attempt* attempt() const { return hand_ ? hand_->attempt() : nullptr; }
+  // As for a GroupPlan.
+  [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const {
+    return dispatcher_ ? dispatcher_->checkpoints_in_use() : std::nullopt;
+  }
   // To what this machine says of the trunk.
   void add_to(Tally& tally);
   void add_to(Report& report) const;
@@ -37,6 +42,7 @@ class JobGroups {
   // Until the coordinator has named a crew, it is the trunk's machines. Between attempts there is then none.
   [[nodiscard]] std::optional<Crew> crew(const Order& order) const;
   [[nodiscard]] Attempt::Addresses addresses() const;
+  void inherit_groups();
 
   Machine& machine_;
   const Tree& tree_;
@@ -46,6 +52,9 @@ class JobGroups {
   std::string life_;
   std::unique_ptr<Hand> hand_;
   std::unique_ptr<Dispatcher> dispatcher_;
+  // The trunk's requests, while a new dispatcher is yet to hear of the checkpoints outside its crew.
+  std::shared_ptr<std::vector<Action>> held_requests_;
+  Lifetime lifetime_;
 };
 
 }  // namespace troth::keeper

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "keeper/ask_coordinator.hpp"
+
 namespace troth::keeper {
 
 std::string SharedFile::read(std::span<const launch::Extent> extents) {
@@ -25,27 +27,45 @@ HeldBlob::HeldBlob(Machine& machine, std::string job, Blob blob, Names addresses
       job_(std::move(job)),
       blob_(std::move(blob)),
       addresses_(std::move(addresses)),
-      preferred_(std::hash<std::string>()(machine.self.name + blob_.hash)) {
-  std::erase(addresses_, machine.self.address);
-  std::erase(addresses_, "");
+      preferred_(std::hash<std::string>()(machine.self.name + blob_.hash)) {}
+
+void HeldBlob::ask_holders(const std::function<void(Connection&)>& ask) {
+  std::unique_lock lock(mutex_);
+  const Names known = addresses_;
+  lock.unlock();
+  std::string problem = ask_each(known, ask);
+  if (problem.empty()) return;
+  if (const Json answer = ask_coordinator(machine_, "locate", {{"job", job_}, {"hash", blob_.hash}});
+      !answer.is_null()) {
+    const Names present = answer.at("addresses");
+    lock.lock();
+    addresses_ = present;
+    lock.unlock();
+    if (present != known) problem = ask_each(present, ask);
+  }
+  if (!problem.empty())
+    throw InputTrouble(Trouble::no_input, "a part of an input could not be read: " + problem);
 }
 
 // Each gets a second try, since an idle connection may have been closed, and damage on the way breaks one.
-void HeldBlob::ask_holders(const std::function<void(Connection&)>& ask) {
+std::string HeldBlob::ask_each(Names addresses, const std::function<void(Connection&)>& ask) {
+  std::erase(addresses, machine_.self.address);
+  std::erase(addresses, "");
   std::string problem = "no machine has a sound copy";
-  for (std::size_t first = preferred_ % std::max<std::size_t>(addresses_.size(), 1), turn = first;
-       turn < first + 2 * addresses_.size(); ++turn) {
-    const std::string& address = addresses_[turn % addresses_.size()];
+  for (std::size_t first = preferred_ % std::max<std::size_t>(addresses.size(), 1), turn = first;
+       turn < first + 2 * addresses.size(); ++turn) {
+    const std::string& address = addresses[turn % addresses.size()];
     try {
       std::unique_ptr<Connection> holder = machine_.caller.connect(address, usual_timeout);
       ask(*holder);
       preferred_ = turn;
-      return machine_.caller.keep(address, std::move(holder));
+      machine_.caller.keep(address, std::move(holder));
+      return "";
     } catch (const std::runtime_error& error) {
       problem = error.what();
     }
   }
-  throw InputTrouble(Trouble::no_input, "a part of an input could not be read: " + problem);
+  return problem;
 }
 
 std::string HeldBlob::read(std::span<const launch::Extent> extents) {

@@ -35,7 +35,8 @@ class SharedFile final : public InputOrigin {
   std::uint64_t bytes_;
 };
 
-// A blob that is kept for `job`, here or by keepers at those addresses.
+// A blob that is kept for `job`, here or by keepers at those addresses. If none gives it, the coordinator is
+// asked where it has gone.
 class HeldBlob final : public InputOrigin {
  public:
   HeldBlob(Machine& machine, std::string job, Blob blob, Names addresses);
@@ -49,11 +50,14 @@ class HeldBlob final : public InputOrigin {
  private:
   // Calls `ask` until a holder has answered.
   void ask_holders(const std::function<void(Connection&)>& ask);
+  // Returns "", or why none did.
+  [[nodiscard]] std::string ask_each(Names addresses, const std::function<void(Connection&)>& ask);
 
   Machine& machine_;
   std::string job_;
   Blob blob_;
-  Names addresses_;
+  std::mutex mutex_;
+  Names addresses_;                     // guarded by mutex_
   std::atomic<std::size_t> preferred_;  // the one that last answered
 };
 

@@ -13,6 +13,15 @@ class Supervisor {
   void tick();
   // This keeper will stop within that time.
   void report_notice(Duration grace);
+  // This machine has been given a checkpoint of that job, which is to go when the job ends.
+  void note_stake(const std::string& job) {
+    if (stakes_.insert(job).second) reporter_.request();
+    if (has_board_) follow(job);
+  }
+  // Null unless this machine is in that attempt.
+  [[nodiscard]] const JobGroups* groups_of(const std::string& job, const std::string& token) const {
+    return jobs_.contains(job) && jobs_.at(job).token == token ? jobs_.at(job).groups.get() : nullptr;
+  }
   // From a server thread: answers a dispatcher's "crew", and serves it until it goes.
   void serve_dispatcher(const std::shared_ptr<Connection>& connection, const Json& request);
   // Null if this machine has no share in it.

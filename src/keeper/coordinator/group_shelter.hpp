@@ -1,0 +1,79 @@
+// Looks after the checkpoints of one job's groups on machines outside its crew, where no dispatcher does:
+// those of a job that is held or has given way, and those that a leaving machine has. Each part gets two
+// copies on machines that stay, until the dispatcher has no more use for it. For the loop's thread only.
+//
+// Nothing of this is in the catalog. Machines report the jobs in which they have a stake, and are then asked.
+#pragma once
+
+#include "keeper/coordinator/account.hpp"
+#include "keeper/coordinator/job.hpp"
+#include "keeper/groups/group_stores.hpp"
+
+namespace troth::keeper {
+
+class GroupShelter {
+ public:
+  // If it `is_inherited`, an earlier coordinator may have put copies on machines of the crew.
+  GroupShelter(Leadership& leadership, const Job& job, bool is_inherited);
+
+  void advance();
+  void list_needs(Account& account);
+  // Of one checkpoint, or one of each if `checkpoint` is none. Nothing while machines are yet to answer.
+  [[nodiscard]] std::optional<std::vector<GroupCopy>> find_copies(const Checkpoint& checkpoint);
+
+ private:
+  struct Site {
+    Member member;
+    bool stays = false;
+    bool is_in_crew = false;
+    bool has_stake = false;
+  };
+  using Sites = std::map<std::string, Site>;  // the machines that are up
+  struct Stock {
+    std::string standing;  // of its machine, when it was asked
+    std::vector<GroupCopy> copies;
+  };
+  using Stocks = std::map<std::string, Stock>;
+  // The latest checkpoint of each group, with each copy's machine.
+  using Latest = std::map<std::string, std::vector<std::pair<std::string, GroupCopy>>>;
+
+  // What a background thread does at one go.
+  struct Round {
+    Caller caller;
+    std::string job;
+    std::string life;
+    Sites sites;
+    Stocks stocks;
+    Names asked;
+    std::string dispatcher;  // its machine, or ""
+    std::string token;       // of the trunk's attempt
+    std::string problem{};
+
+    void take_stock();
+    void drop_spent();
+    void copy_parts();
+    // Returns the copies that it has made. `copies` are of one checkpoint.
+    [[nodiscard]] Latest::mapped_type copy_part(const Latest::mapped_type& copies, std::uint32_t part,
+                                                std::string& error) const;
+  };
+
+  [[nodiscard]] static std::string standing_of(const Sites& sites, const std::string& machine);
+  [[nodiscard]] static Latest latest_in(const Stocks& stocks);
+  [[nodiscard]] Sites survey() const;
+  // The machines that must be asked before anything is sure.
+  [[nodiscard]] Names unheard(const Sites& sites) const;
+  [[nodiscard]] bool has_news(const Sites& sites) const;
+
+  Leadership& leadership_;
+  const Job& job_;
+  Lifetime lifetime_;
+  bool asks_crew_;
+  bool has_groups_ = false;  // until that is known, only machines that leave are asked
+  bool is_busy_ = false;
+  Stocks stocks_;
+  std::string problem_;
+  std::uint64_t version_ = 0;  // of the roster, at the last round
+  Instant next_round_;
+};
+
+}  // namespace troth::keeper
