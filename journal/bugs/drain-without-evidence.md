@@ -13,6 +13,6 @@
 **Fix.** Drains read [the account](../one-account.md). A copy is needed from when it is made, and counts once it is confirmed and recorded. Machines that are down count among those that will remain, unless they left with notice, which the board passes on to the next coordinator.
 `forget` had the same mistake: a holder that was down counted as a copy.
 
-**Tests.** `EvidenceTest` and `test_table.py`.
+**Tests.** `EvidenceTest`, `test_forget_must_be_forced_to_strand_a_result` and `test_table.py`.
 
 **Cost.** If too few of the machines that stay are up, a keeper with notice waits out its grace.

@@ -181,7 +181,10 @@ void CheckpointStore::add(const std::string& job, const std::string& token,
   require_current(job, token);
   for (const SavedPart& part : parts) {
     if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
-    replace_file(index_of(job, part), encode_index(part));
+    // A part that is restored or given again may have a synced index, which an unsynced one must not replace.
+    const std::string index = encode_index(part);
+    if (const std::optional<std::string> before = read_if_present(index_of(job, part)); before != index)
+      before ? replace_whole_file(index_of(job, part), index) : replace_file(index_of(job, part), index);
   }
 }
 

@@ -82,6 +82,7 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
   if (!stray.life.empty() && !is_early(stray.life)) return stray;
   if (!owners.contains(job)) owners[job] = read_owners(dir, job);
   stray.life = owners[job][hash];
+  if (stray.life.starts_with('~')) stray.life.erase(0, 1);  // see keeper/annex_notes.hpp
   stray.is_unaccepted = stray.life.ends_with(unaccepted_mark);
   if (stray.is_unaccepted) stray.life.pop_back();
   if (is_early(stray.life)) {

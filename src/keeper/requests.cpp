@@ -449,6 +449,8 @@ Json Requests::keep(const Json& request) {
     for (unsigned node = 0; node < paths.size(); ++node) {
       const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
       if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
+      if (node == 0 && request.at("is_result") && !is_early(life))
+        machine_.annex_notes.add(job, life, blob.hash, path);
       if (paths[node].empty()) paths[node] = path;
     }
     if (std::ranges::count(marked, blob.hash, &Blob::hash) == 0)

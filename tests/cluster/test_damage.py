@@ -177,7 +177,8 @@ class IdentityTest(ClusterTest):
         holders = [copy["machine"] for copy in self.wait(job)["result_copies"]]
         self.kill_machines(*holders)
         eventually("both are down", lambda: all(self.machine(name)["state"] == "down" for name in holders))
-        self.troth("forget", holders[0])
+        self.assert_refused(job, "forget", "--dir", self.dir, holders[0])
+        self.troth("forget", "--force", holders[0])
         self.assert_refused(job, "forget", "--dir", self.dir, holders[1])
         self.assertEqual(len(self.status()["machines"]), 4)
         self.troth("forget", "--force", holders[1])

@@ -112,22 +112,6 @@ void BlobReplicator::list_need(Account& account, Need need) {
   account.enter(need);
 }
 
-std::optional<bool> BlobReplicator::survives_without(const Names& lost) {
-  const Roster& roster = leadership_.roster;
-  const auto goes = [&](const Copy& copy) { return std::ranges::count(lost, copy.machine) > 0; };
-  const auto may_return = [&](const Copy& copy) {
-    const Roster::Entry* entry = roster.find(copy.machine);
-    return !goes(copy) && entry != nullptr && entry->state == "down" &&
-           std::ranges::count(charge_.lacking, copy.machine) == 0;
-  };
-  if (std::ranges::none_of(charge_.copies, goes) || std::ranges::any_of(charge_.copies, may_return))
-    return true;
-  if (reread_version_ == roster.version() && !must_reread_)
-    return std::ranges::any_of(conditions_, [&](const auto& holder) { return is_confirmed(holder.first); });
-  if (!std::exchange(must_reread_, true)) retry_at_ = {};
-  return std::nullopt;
-}
-
 bool BlobReplicator::is_copying() const {
   return busy() && (problem_.empty() || now() > try_->began + max_candidates * call_timeout);
 }

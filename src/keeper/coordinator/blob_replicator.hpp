@@ -55,7 +55,6 @@ class BlobReplicator {
   // Completes `need`, and enters it. Its holders are those that the catalog has, unless it is settled with no
   // record.
   void list_need(Account& account, Need need);
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   [[nodiscard]] bool busy() const { return try_ != nullptr; }
   // A try is under way, and is the first or has lasted longer than one that fails.
   [[nodiscard]] bool is_copying() const;

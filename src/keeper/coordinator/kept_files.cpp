@@ -73,13 +73,6 @@ void KeptFiles::list_needs(Account& account, Need::Kind kind, const std::vector<
   for (auto& [hash, file] : files_) file.list_need(account, {kind, job_, std::move(holders[hash])});
 }
 
-// Every file is asked, so that all are checked at once.
-std::optional<bool> KeptFiles::survives_without(const Names& lost) {
-  std::optional<bool> all = true;
-  for (auto& [hash, file] : files_) all = std::min(all, file.survives_without(lost));
-  return all;
-}
-
 void KeptFiles::list_kept(const std::string& machine, Names& names) const {
   for (const auto& [hash, file] : files_) file.list_kept(machine, names);
 }

@@ -29,7 +29,6 @@ class KeptFiles {
   void advance();
   void note_recorded(const Action& then);
   [[nodiscard]] bool secure() const;
-  [[nodiscard]] std::optional<bool> survives_without(const Names& lost);
   [[nodiscard]] bool busy() const;
   [[nodiscard]] bool out_of_reach() const;
   [[nodiscard]] bool is_lost() const;

@@ -69,7 +69,7 @@ std::string StartTrials::choose_machine(const Account& account, Findings& findin
 
 void StartTrials::try_on(const std::string& machine, const Job& job, Findings& findings) {
   const Roster& roster = leadership_.roster;
-  Order order = job.idle_order();
+  Order order = job.whole_order();
   std::ranges::copy_if(machines_of(job.record().copies), std::back_inserter(order.holders),
                        std::bind_front(&Roster::is_up, &roster));
   ++trials_;

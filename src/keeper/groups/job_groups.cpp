@@ -88,7 +88,7 @@ bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json&
   const Order now = order();
   const std::optional<Crew> machines = crew(now);
   if (request.at("life") != now.life || request.at("seat").at("boot") != machine_.self.boot ||
-      !now.is_trunk || !machines || !machines->boots.contains(machine_.self.name))
+      !now.is_trunk || now.is_abridged() || !machines || !machines->boots.contains(machine_.self.name))
     return false;
   life_ = now.life;
   if (!hand_) {

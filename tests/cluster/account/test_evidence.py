@@ -106,9 +106,3 @@ class EvidenceTest(RaceCase):
         self.assert_notice_waits_for("must be copied", [holder, other])
         kept.unlink()
         self.assert_result_outlasts(job, [holder, other])
-
-    def test_forget_does_not_count_a_holder_that_is_down(self) -> None:
-        _, holders, _ = self.finish_apart(5)
-        self.kill_machines(*holders)
-        eventually("they are down", lambda: {self.machine(name)["state"] for name in holders} == {"down"})
-        self.assert_refused("last copies", "forget", "--dir", self.dir, holders[0])
