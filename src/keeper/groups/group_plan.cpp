@@ -312,6 +312,8 @@ Tally GroupPlan::tally() const {
                   .fraction = own.fraction,
                   .parts = own.parts,
                   .note = own.note});
+    total.stillness.include(
+        {.any_stirs = own.stillness.any_stirs, .any_long_at_work = own.stillness.any_long_at_work});
     total.groups +=
         {.running = 1, .tasks = group.tasks(), .ready = own.ready, .memory_bytes = own.memory_bytes};
   }
