@@ -3,8 +3,10 @@
 namespace troth::catalog {
 namespace {
 
-// An earlier one is left out if its era changed nothing, so that a cluster which keeps failing adds none.
+// Of the earlier eras that changed nothing only so many are kept, so that a cluster which keeps failing stops
+// adding any.
 constexpr std::ptrdiff_t unthinned_origins = 8;
+constexpr std::size_t idle_origins = 32;
 constexpr std::size_t remembered_forgotten = 64;
 
 bool is_voter(const Layout& layout, const std::string& machine) {
@@ -55,8 +57,13 @@ void add_origin(Layout& layout, Origin origin) {
   std::vector<Origin>& all = layout.origins;
   all.push_back(std::move(origin));
   if (std::ssize(all) < unthinned_origins + 2) return;
-  const auto aged = all.end() - unthinned_origins - 1;
-  if (!aged->digest.empty() && aged->digest == std::prev(aged)->digest) all.erase(aged);
+  std::vector<std::vector<Origin>::iterator> idle;
+  for (auto aged = all.begin() + 1; aged != all.end() - unthinned_origins; ++aged) {
+    if (!aged->digest.empty() && aged->digest == std::prev(aged)->digest) idle.push_back(aged);
+  }
+  // A voter that is away was removed in the era of its copy or in the next, which raised that one's revision.
+  const auto changes = [](const auto& aged) { return std::max(aged->revision, std::next(aged)->revision); };
+  if (idle.size() > idle_origins) all.erase(std::ranges::min(idle, {}, changes));
 }
 
 void add_forgotten(Layout& layout, const Forgotten& machines) {

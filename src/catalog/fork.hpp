@@ -25,7 +25,7 @@ namespace troth::catalog {
 [[nodiscard]] bool adds_nothing(const std::string& digest, const Layout& own, const Layout& other);
 
 // Adds `origin` to those of `layout`. A voter that returns from an era which this leaves out seems to be of a
-// fork, and concedes, since it has only what the origin before had.
+// fork. It concedes once it has read its copy, which has only what the origin before had.
 void add_origin(Layout& layout, Origin origin);
 
 // Adds those that `layout` lacks. It keeps the latest, and none from before its origins.

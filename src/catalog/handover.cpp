@@ -62,6 +62,7 @@ void mend_logs(std::vector<Inventory>& sealed, Peers& peers) {
 struct Fetched {
   Copy copy;
   Inventory source;
+  std::vector<std::string> other_losses;  // as for Handover::approve
 };
 
 // Takes from `other` the very writes that are damaged in `copy`, whether in their keys or in their values.
@@ -168,6 +169,22 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
   throw std::runtime_error("every copy of the catalog is lost or damaged, or is of a newer etcd");
 }
 
+// The operator who names a machine that is gone has not been told of the state of the others' disks.
+std::vector<std::string> other_losses(const Handover& plan, const Copy& copy,
+                                      std::vector<std::string> empty_handed) {
+  const auto is_named = [&](const std::string& machine) { return plan.lost.contains(machine); };
+  std::vector<std::string> losses;
+  if (!copy.damaged.empty() && std::ranges::none_of(plan.staying, is_named, &Holder::machine))
+    losses.emplace_back("a record is damaged in every other copy of the catalog; --force goes on without it");
+  std::erase_if(empty_handed, is_named);
+  if (empty_handed.size() >= plan.old.quorum()) {
+    losses.push_back(
+        fmt::format("the catalog on {} came back old, empty or damaged; --force goes on without its writes",
+                    fmt::join(empty_handed, ", ")));
+  }
+  return losses;
+}
+
 Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& peers) {
   mend_logs(sealed, peers);
   // The copy of a fork says nothing of what has happened on this side since they parted.
@@ -177,7 +194,9 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
     each.era = origin->era;
     each.position = {};
   }
-  auto [copy, newest] = fetch_newest(sealed, peers, plan.overridden);
+  Fetched fetched = fetch_newest(sealed, peers, plan.overridden);
+  const Copy& copy = fetched.copy;
+  const Inventory& newest = fetched.source;
   std::vector<std::string> empty_handed;
   for (const Inventory& each : sealed) {
     const bool may_be_newer = each.cut_short && (each.reached.first == UINT64_MAX ||
@@ -204,7 +223,8 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
         newest.offer.machine,
         fmt::join(empty_handed.empty() ? std::vector{newest.offer.machine} : empty_handed, " ")));
   }
-  return {std::move(copy), newest};
+  fetched.other_losses = other_losses(plan, copy, std::move(empty_handed));
+  return fetched;
 }
 
 }  // namespace
@@ -234,9 +254,9 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     ++index;
   }
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
-  auto [newest, source] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
+  auto [newest, source, losses] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
   Table& table = newest.table;
-  if (plan.approve) plan.approve(table);
+  if (plan.approve) plan.approve(table, losses);
 
   std::vector<Holder> staying = offers_in(sealed);
   std::erase_if(staying, [&](const Holder& holder) { return holder.machine == plan.leaving; });

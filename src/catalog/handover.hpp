@@ -34,8 +34,9 @@ struct Handover {
   std::string splits_from;     // the cluster's id, if the new era is to be of another
   std::function<std::string(const std::vector<Record>&)> digest;  // these two as in Options
   std::function<std::vector<Write>(const std::vector<Record>&)> tidy;
-  // Optional. It sees the records before any copy is replaced, and may throw.
-  std::function<void(const Table&)> approve;
+  // Optional. It sees the records before any copy is replaced, and may throw. With them come sentences on
+  // what is lost for other reasons than the absence of `lost`.
+  std::function<void(const Table&, std::vector<std::string>)> approve;
 };
 
 // Returns the new layout. Throws std::runtime_error, with the reason, if it could not finish.

@@ -83,7 +83,7 @@ bool Healer::load_records() {
   bytes = 0;
   for (auto next = records.lower_bound(first_unloaded_); next != records.end(); ++next) {
     Write write{records_folder + next->first, next->second.value};
-    if (bytes > batch_bytes || !has_room_for(batch, write)) {
+    if (bytes > batch_bytes || !has_room_for(batch, {&write, 1})) {
       if (!flush()) return true;
       first_unloaded_ = next->first;
     }

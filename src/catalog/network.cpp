@@ -88,11 +88,22 @@ void Network::serve(int listener, Handler handler) {
     throw std::runtime_error("cannot start a thread for the catalog");
 }
 
+void Network::call_with(const keeper::Tls& tls) {
+  const std::scoped_lock lock(mutex_);
+  if (!stopped_) caller_ = keeper::Caller(later_tls_.emplace_back(tls), client_idle_limit);
+}
+
+keeper::Caller Network::current_caller() const {
+  const std::scoped_lock lock(mutex_);
+  return caller_;
+}
+
 Reply Network::exchange(const Request& request, Instant deadline,
                         const std::function<bool()>& may_send) const {
   Reply reply{.maybe_delivered = false};
   try {
-    std::unique_ptr<Connection> connection = caller_.connect(request.endpoint, time_until(deadline), grace);
+    const keeper::Caller caller = current_caller();
+    std::unique_ptr<Connection> connection = caller.connect(request.endpoint, time_until(deadline), grace);
     connection->set_timeout(time_until(request.may_finish_late ? deadline + grace : deadline));
     bool reusable = true;
     reply.maybe_delivered = keeper::now() < deadline && may_send();
@@ -105,7 +116,7 @@ Reply Network::exchange(const Request& request, Instant deadline,
           connection->receive_attachment(connection->call(request.verb, Json::object(), request.body));
       reply.ok = true;
     }
-    if (reusable) caller_.keep(request.endpoint, std::move(connection));
+    if (reusable) caller.keep(request.endpoint, std::move(connection));
   } catch (const NetworkError& failure) {
     reply.refused = failure.refused();
     reply.body = failure.what();
@@ -158,6 +169,7 @@ bool Network::rest(Instant deadline) const {
 void Network::stop() {
   if (stopped_.exchange(true)) return;
   tls_.close_all();
+  for (const std::scoped_lock lock(mutex_); const keeper::Tls& tls : later_tls_) tls.close_all();
   if (listener_.get() >= 0) ::shutdown(listener_.get(), SHUT_RDWR);
   threads_.close();
 }

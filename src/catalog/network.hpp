@@ -37,6 +37,9 @@ class Network {
   // Takes the listening socket. Call it once at most.
   void serve(int listener, Handler handler);
 
+  // Later calls are made with `tls`, which this object closes too.
+  void call_with(const keeper::Tls& tls);
+
   // `done` runs on another thread, perhaps a few seconds after the deadline, and not at all if the request
   // could not be started. Nothing is sent after the deadline.
   void send(Request request, Instant deadline, std::function<void(Reply)> done);
@@ -53,12 +56,15 @@ class Network {
   [[nodiscard]] bool stopped() const { return stopped_; }
 
  private:
+  [[nodiscard]] keeper::Caller current_caller() const;
   // `may_send` is asked just before the first byte goes.
   [[nodiscard]] Reply exchange(const Request& request, Instant deadline,
                                const std::function<bool()>& may_send) const;
 
   const keeper::Tls tls_;
-  const keeper::Caller caller_;
+  mutable std::mutex mutex_;  // guards the next two
+  keeper::Caller caller_;
+  std::vector<keeper::Tls> later_tls_;
   keeper::Descriptor listener_;
   std::atomic<bool> stopped_ = false;
   keeper::ThreadGroup threads_;

@@ -49,7 +49,8 @@ std::function<void(const std::string&)> failure_logger(const Options& options) {
 }
 
 EtcdStore::Place site_place(const security::Credentials& credentials, const Options& options,
-                            const std::string& user, std::function<Condition()> guard) {
+                            const std::string& user, std::function<Condition()> guard,
+                            std::function<void()> on_failure) {
   const std::string root = root_of(credentials);
   return {.records = root + "/records/",
           .receipts = fmt::format("{}/receipts/{}/{}", root, options.machine, user),
@@ -57,7 +58,11 @@ EtcdStore::Place site_place(const security::Credentials& credentials, const Opti
           .endpoints = [endpoints = parse_endpoints(options.site_etcd.endpoints)](bool) { return endpoints; },
           .may_be_bare = true,
           .log = options.log,
-          .on_failure = failure_logger(options)};
+          .on_failure =
+              [log = failure_logger(options), then = std::move(on_failure)](const std::string& failure) {
+                log(failure);
+                then();
+              }};
 }
 
 }  // namespace
@@ -86,15 +91,31 @@ SiteCatalog::SiteCatalog(const security::Credentials& credentials, const Options
     : options_(options),
       network_(network),
       file_(options.dir / ("site-" + credentials.cluster_id()), credentials.cluster_id()),
-      unchecked_(network, site_place(credentials, options, "unchecked-", {})),
-      checked_(network, site_place(credentials, options, "",
-                                   [this, root = root_of(credentials)] {
-                                     const Mark least = mark();
-                                     return Condition{root + "/records/" + least.key(), least.version};
-                                   })),
+      unchecked_(network,
+                 site_place(credentials, options, "unchecked-", {}, [this] { renew_certificates(); })),
+      checked_(network, site_place(
+                            credentials, options, "",
+                            [this, root = root_of(credentials)] {
+                              const Mark least = mark();
+                              return Condition{root + "/records/" + least.key(), least.version};
+                            },
+                            [this] { renew_certificates(); })),
       saved_(file_.load().value_or(Mark{})),
       mark_(saved_.get<Mark>()),
       heard_(saved_.value("heard", Mark{})) {}
+
+void SiteCatalog::renew_certificates() {
+  const auto& site = options_.site_etcd;
+  const std::scoped_lock lock(renewing_mutex_);
+  try {
+    std::string present = read_whole_file(site.authority) + read_whole_file(site.client.certificate);
+    if (present == certificates_) return;
+    network_.call_with(keeper::Tls(site.authority, site.client));
+    certificates_ = std::move(present);
+  } catch (const std::runtime_error&) {
+    return;  // they are being replaced one by one, and the next failure looks again
+  }
+}
 
 SiteCatalog::Mark SiteCatalog::mark() const {
   const std::scoped_lock lock(mutex_);
@@ -172,7 +193,10 @@ void SiteCatalog::disown(const Progress& progress, Instant deadline) {
 void SiteCatalog::vouch_for(const std::vector<Record>& records, Canvass canvass) {
   const std::scoped_lock lock(vouching_mutex_);
   vouched_ = {};
-  for (const Record& record : records) vouched_.records[record.key] = record;
+  for (const Record& record : records) {
+    vouched_.records[record.key] = record;
+    vouched_.version = std::max(vouched_.version, record.version);
+  }
   canvass_ = std::move(canvass);
 }
 
@@ -190,20 +214,19 @@ bool SiteCatalog::is_last_writer() const {
 bool SiteCatalog::write_back(const Progress& progress) {
   const std::unique_lock lock(vouching_mutex_, std::try_to_lock);
   if (!lock || !is_last_writer()) return false;
-  const Listing found = unchecked_.read("", true, now() + write_back_limit);
-  std::map<std::string, std::optional<std::string>> changes;
-  for (const auto& [key, record] : vouched_.records) changes[key] = record.value;
+  Listing found = unchecked_.read("", true, now() + write_back_limit);
+  const auto is_mark = [](const Record& record) { return record.key.starts_with(progress_prefix); };
   for (const Record& record : found.records) {
-    if (record.key.starts_with(progress_prefix)) {
-      if (std::ranges::count(progress, record.version, &Mark::version) == 0)
-        return false;  // another has written
-      continue;
-    }
-    if (changes[record.key] == record.value) changes.erase(record.key);
+    if (is_mark(record) && std::ranges::count(progress, record.version, &Mark::version) == 0)
+      return false;  // another has written
   }
+  std::erase_if(found.records, is_mark);
   // With nothing in common, not even the cluster's id, it is no snapshot of this catalog.
-  if (std::ranges::all_of(vouched_.records, [&](const auto& each) { return changes.contains(each.first); }))
-    return false;
+  const auto is_vouched = [&](const Record& record) {
+    const auto own = vouched_.records.find(record.key);
+    return own != vouched_.records.end() && own->second.value == record.value;
+  };
+  if (std::ranges::none_of(found.records, is_vouched)) return false;
 
   // No write may land in another etcd than the one that was read, or after the last.
   const std::string last = next_epoch_key(progress);
@@ -214,10 +237,9 @@ bool SiteCatalog::write_back(const Progress& progress) {
     batch.writes.clear();
     return status == Status::ok;
   };
-  for (auto& [key, value] : changes) {
-    Write write{key, std::move(value)};
-    if (!has_room_for(batch, write) && !flush()) return false;
-    batch.writes.push_back(std::move(write));
+  for (const std::vector<Write>& step : steps_towards(vouched_, found.records)) {
+    if (!has_room_for(batch, step) && !flush()) return false;
+    batch.writes.insert(batch.writes.end(), step.begin(), step.end());
   }
   batch.writes.push_back({last, ""});
   if (!flush()) return false;

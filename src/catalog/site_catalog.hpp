@@ -51,6 +51,8 @@ class SiteCatalog final : public Backend {
   };
   using Progress = std::vector<Mark>;  // all that an etcd has, the newest first
 
+  // A site replaces their files before they expire.
+  void renew_certificates();
   [[nodiscard]] Mark mark() const;
   void raise(const Mark& mark);
   [[nodiscard]] std::optional<Progress> read_progress(Instant deadline);
@@ -79,6 +81,9 @@ class SiteCatalog final : public Backend {
   std::mutex vouching_mutex_;  // taken before the others
   Table vouched_;
   Canvass canvass_;
+
+  std::mutex renewing_mutex_;
+  std::string certificates_;  // as last renewed
 
   std::mutex saving_mutex_;  // taken before mutex_
   json saved_;

@@ -177,19 +177,22 @@ void Steward::consider_handover(const Layout& layout) {
   const bool splits = options_.follow_splits && census.written_off.size() > census.staying.size();
   if (splits) plan.splits_from = options_.cluster();
   if (overridden && !waiver.forced) {
-    plan.approve = [&](const Table& table) {
-      approve(table, waiver.lost, splits ? census.written_off : std::vector<std::string>());
+    plan.approve = [&](const Table& table, std::vector<std::string> objections) {
+      if (splits) objections.push_back(describe_split(census.written_off));
+      approve(table, waiver.lost, std::move(objections));
     };
   }
   run(plan);
 }
 
 void Steward::approve(const Table& table, const std::set<std::string>& lost,
-                      const std::vector<std::string>& majority) {
-  std::string objection =
-      options_.objection ? options_.objection(table.select("", true), {lost.begin(), lost.end()}) : "";
-  if (!majority.empty()) objection += (objection.empty() ? "" : ". Also, ") + describe_split(majority);
-  if (objection.empty()) return;
+                      std::vector<std::string> objections) {
+  if (options_.objection)
+    objections.insert(objections.begin(),
+                      options_.objection(table.select("", true), {lost.begin(), lost.end()}));
+  std::erase(objections, "");
+  if (objections.empty()) return;
+  const std::string objection = fmt::format("{}", fmt::join(objections, ". Also, "));
   const std::scoped_lock lock(mutex_);
   if (lost == given_up_.lost && !given_up_.forced) objection_ = objection;
   throw std::runtime_error(objection);
@@ -226,7 +229,8 @@ void Steward::run(Handover plan) {
 std::string Steward::give_up_on(const std::vector<std::string>& machines, bool force) {
   const Waiver before = given_up();
   std::set<std::string> all(machines.begin(), machines.end());
-  if (!all.empty()) all.insert(before.lost.begin(), before.lost.end());
+  // Commands that each name some of the lost machines add up. But one's --force is not for another's names.
+  if (!all.empty() && (!force || before.forced)) all.insert(before.lost.begin(), before.lost.end());
   const Layout layout = peers_.layout();
   const std::scoped_lock lock(mutex_);
   const bool same = all == before.lost;

@@ -49,9 +49,8 @@ class Steward {
   void consider_handover(const Layout& layout);
   // Whether every machine that would be a member of a new etcd has just been found able to.
   [[nodiscard]] bool confirm_etcd(const Handover& plan);
-  // `majority` is those of `lost` that are most of the voters, or none.
-  void approve(const Table& table, const std::set<std::string>& lost,
-               const std::vector<std::string>& majority);
+  // Throws if there are `objections`, or the records give one.
+  void approve(const Table& table, const std::set<std::string>& lost, std::vector<std::string> objections);
   void run(Handover plan);
 
   const Options& options_;

@@ -59,13 +59,27 @@ std::vector<Record> Table::select(const std::string& key, bool as_prefix) const 
   return selected;
 }
 
-bool has_room_for(const Transaction& transaction, const Write& write) {
-  const auto size_of = [](const Write& each) {
-    return each.key.size() + (each.value ? each.value->size() : 0);
-  };
-  std::size_t bytes = size_of(write);
-  for (const Write& each : transaction.writes) bytes += size_of(each);
-  return bytes <= max_transaction_bytes && transaction.writes.size() < max_transaction_keys;
+std::vector<std::vector<Write>> steps_towards(const Table& wanted, const std::vector<Record>& found) {
+  std::map<std::string_view, std::string_view> present;
+  for (const Record& record : found) present[record.key] = record.value;
+  std::map<Version, std::vector<Write>> lacking;
+  for (const auto& [key, record] : wanted.records) {
+    if (const auto there = present.extract(key); !there || there.mapped() != record.value)
+      lacking[record.version].push_back({key, record.value});
+  }
+  std::vector<std::vector<Write>> steps;
+  steps.reserve(lacking.size() + present.size());
+  for (auto& [version, writes] : lacking) steps.push_back(std::move(writes));
+  for (const auto& [key, value] : present) steps.push_back({{std::string(key), std::nullopt}});
+  return steps;
+}
+
+bool has_room_for(const Transaction& transaction, std::span<const Write> more) {
+  std::size_t bytes = 0;
+  for (const std::span<const Write> writes : {std::span(transaction.writes), more}) {
+    for (const Write& each : writes) bytes += each.key.size() + (each.value ? each.value->size() : 0);
+  }
+  return bytes <= max_transaction_bytes && transaction.writes.size() + more.size() <= max_transaction_keys;
 }
 
 Lookup Backend::get(const std::string& key, Timeout timeout) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "catalog/layout.hpp"
 
@@ -30,8 +31,14 @@ struct Table {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Table, version, records)
 
-// Whether one more write keeps a transaction within the limits of store.hpp.
-[[nodiscard]] bool has_room_for(const Transaction& transaction, const Write& write);
+// The transactions that make `found` into `wanted`, in the order in which they were made, and then the
+// erasures. So if only the first few are made, no record is there without one that was written before it or
+// with it.
+[[nodiscard]] std::vector<std::vector<Write>> steps_towards(const Table& wanted,
+                                                            const std::vector<Record>& found);
+
+// Whether those writes keep a transaction within the limits of store.hpp.
+[[nodiscard]] bool has_room_for(const Transaction& transaction, std::span<const Write> more);
 
 // A store whose two kinds of read are one, and that counts time by deadlines.
 class Backend : public Store {

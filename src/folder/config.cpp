@@ -51,6 +51,14 @@ std::optional<Json> load_spare_config(const fs::path& dir) {
   return text ? std::optional(Json::parse(*text)) : std::nullopt;
 }
 
+// Whatever the umask, none is left open to all.
+void make_missing_folders(const fs::path& dir, mode_t mode) {
+  if (fs::is_directory(dir)) return;
+  make_missing_folders(dir.parent_path(), S_IRWXU | S_IRWXG | S_IROTH | S_IXOTH);
+  if (::mkdir(dir.c_str(), mode) != 0 && errno != EEXIST) throw_errno("cannot make " + dir.string());
+  sync_name(dir);
+}
+
 }  // namespace
 
 std::optional<Json> load_versioned(const fs::path& file) {
@@ -104,13 +112,8 @@ Names read_addresses(const fs::path& file) {
 }
 
 void make_private_folder(const fs::path& dir) {
-  if (!fs::is_directory(dir)) {
-    const fs::path full = fs::absolute(dir.has_filename() ? dir : dir.parent_path());
-    make_durable_folder(full.parent_path());
-    if (::mkdir(full.c_str(), S_IRWXU) != 0 && errno != EEXIST) throw_errno("cannot make " + dir.string());
-    sync_name(full);
-  }
-  security::require_own(dir);
+  make_missing_folders(fs::absolute(dir.has_filename() ? dir : dir.parent_path()), S_IRWXU);
+  security::require_guarded(dir);
 }
 
 Descriptor lock_folder(const fs::path& dir) {

@@ -17,6 +17,8 @@ namespace troth::keeper {
 
 namespace {
 
+constexpr const char* launcher_file = "keeper.launcher";
+
 constexpr decltype(statfs::f_type) zfs_magic = 0x2fc12fc1;
 constexpr auto hosts_disks = std::to_array<decltype(statfs::f_type)>(
     {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, zfs_magic, TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
@@ -42,13 +44,16 @@ Place place_of(const fs::path& dir) {
           read_text("/proc/sys/kernel/random/boot_id").value_or("")};
 }
 
-Place noted_place(const fs::path& dir) {
+template <class Note>
+Note read_note(const fs::path& file) {
   try {
-    return Json::parse(read_text(dir / lock_file).value_or("")).get<Place>();
+    return Json::parse(read_text(file).value_or("")).get<Note>();
   } catch (const Json::exception&) {
     return {};
   }
 }
+
+Place noted_place(const fs::path& dir) { return read_note<Place>(dir / lock_file); }
 
 bool is_of_this_host(const std::string& address) { return is_own_address(split_port(address).host); }
 
@@ -111,7 +116,11 @@ bool is_copied(const fs::path& dir, const Config& config) {
 }
 
 bool is_another_than(const fs::path& dir, const Home& then) {
-  const Home now = home_of(dir);
+  return then.inode != 0 && differ(then, home_of(dir));
+}
+
+bool differ(const Home& then, const Home& now) {
+  if (then.inode == 0) return false;
   // Inodes are reused, and some file systems number them anew at each mount.
   return then.born != 0 && now.born != 0 ? then.born != now.born : then.inode != now.inode;
 }
@@ -122,6 +131,28 @@ void refuse_copied(const std::string& dir) {
                   "which will never run again, or --copy to make another cluster with the same jobs. An "
                   "original from e7665cb or earlier may need --restored once too",
                   dir));
+}
+
+void note_launcher(const fs::path& dir, const Home& launcher) {
+  const std::string note = to_text(launcher);
+  if (read_text(dir / launcher_file) != note) replace_whole_file(dir / launcher_file, note);
+}
+
+Home launcher_of(const fs::path& dir) { return read_note<Home>(dir / launcher_file); }
+
+bool is_linked(const fs::path& dir, const fs::path& cluster) {
+  return dir != cluster && (fs::is_symlink(dir) || fs::is_symlink(dir.parent_path()));
+}
+
+bool is_borrowed(const fs::path& dir, const fs::path& cluster) {
+  return is_linked(dir, cluster) && is_another_than(cluster, launcher_of(dir));
+}
+
+void refuse_borrowed(const std::string& dir, const std::string& cluster) {
+  throw std::runtime_error(fmt::format(
+      "{} was started from another folder than {}. Give --restored if this one takes its place. Another "
+      "cluster needs folders of its own, such as another --disk, or a copy that cp -aL has made",
+      dir, cluster));
 }
 
 void sign_lock(const Descriptor& lock, const fs::path& dir) {

@@ -11,9 +11,22 @@ namespace troth::keeper {
 // Whether `config`, which is in `dir`, was saved in another folder. So it is taken to be if an earlier
 // version has left no proof of the contrary. Requires: this process does not hold the lock.
 [[nodiscard]] bool is_copied(const fs::path& dir, const Config& config);
+// Both are false if `then` was never noted.
+[[nodiscard]] bool differ(const Home& then, const Home& now);
 [[nodiscard]] bool is_another_than(const fs::path& dir, const Home& then);
 // Asks the user what it is.
 [[noreturn]] void refuse_copied(const std::string& dir);
+
+// Notes in a keeper's `dir` which cluster's folder has started it, since it may lie outside that one.
+void note_launcher(const fs::path& dir, const Home& launcher);
+// Its inode is 0 if none is noted.
+[[nodiscard]] Home launcher_of(const fs::path& dir);
+
+// Whether `dir`, whose path is under `cluster`, is reached through a link. A copy of `cluster` shares it.
+[[nodiscard]] bool is_linked(const fs::path& dir, const fs::path& cluster);
+// Whether it is, and was started from another folder.
+[[nodiscard]] bool is_borrowed(const fs::path& dir, const fs::path& cluster);
+[[noreturn]] void refuse_borrowed(const std::string& dir, const std::string& cluster);
 
 // Notes in the held `lock` of `dir` where that folder is, if the disk has room.
 void sign_lock(const Descriptor& lock, const fs::path& dir);

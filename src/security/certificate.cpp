@@ -161,4 +161,12 @@ std::string checksum(const std::string& text) {
   return abridged(digest);
 }
 
+std::string issuer_of(const X509& certificate) {
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_issuer_name(&certificate), NID_commonName, name.data(), name.size());
+  return name.data();
+}
+
+std::string issuer_of(const std::string& certificate) { return issuer_of(*parse_certificate(certificate)); }
+
 }  // namespace troth::security

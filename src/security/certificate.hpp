@@ -3,6 +3,8 @@
 // Certificates are valid at every date, so that no skew between clocks can lock a machine out.
 #pragma once
 
+#include <openssl/x509.h>
+
 #include <string>
 
 namespace troth::security {
@@ -32,5 +34,9 @@ void verify(const Identity& identity, const std::string& authority);
 
 // The same, of any text.
 [[nodiscard]] std::string checksum(const std::string& text);
+
+// The name of the authority that it claims to be signed by.
+[[nodiscard]] std::string issuer_of(const X509& certificate);
+[[nodiscard]] std::string issuer_of(const std::string& certificate);
 
 }  // namespace troth::security

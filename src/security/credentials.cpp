@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/whole_file.hpp"
+#include "security/ancestry.hpp"
 #include "security/certificate.hpp"
 #include "security/ownership.hpp"
 
@@ -98,8 +99,8 @@ void require_private(const fs::path& folder) {
   }
 }
 
-Files make_files() {
-  const Identity authority = make_authority("troth " + random_hex(8));
+Files make_files(const std::string& authoritys_name) {
+  const Identity authority = make_authority(authoritys_name);
   const Identity member = make_member(authority, "127.0.0.1");
   return {{"format", format_version},
           {"authority.pem", authority.certificate},
@@ -136,6 +137,14 @@ void create_in(const Files& files, const fs::path& folder) {
   if (!install(files, folder))
     throw std::runtime_error(fmt::format("cannot make credentials in {}: it is not empty", folder.string()));
   add_scraper(files, folder);
+}
+
+void create_later(const Credentials& former, const std::string& family, const fs::path& folder,
+                  std::uint64_t after) {
+  const std::uint64_t generation = std::max(former.generation(), after) + 1;
+  Files files = make_files(name_authority(family, generation));
+  files[lineage_file] = checked_text({former.cluster_id(), generation});
+  create_in(files, folder);
 }
 
 // Puts the new set in place, if a replacement has got as far as moving the old one away.
@@ -195,14 +204,16 @@ Credentials::Credentials(fs::path folder, std::string cluster_id)
     : folder_(std::move(folder)), cluster_id_(std::move(cluster_id)) {}
 
 Credentials Credentials::create(const fs::path& folder) {
-  create_in(make_files(), folder);
+  create_in(make_files("troth " + random_hex(8)), folder);
   return load(folder);
 }
 
 void Credentials::create_successor(const fs::path& folder, std::uint64_t after) const {
-  Files files = make_files();
-  files[lineage_file] = checked_text({cluster_id_, std::max(generation(), after) + 1});
-  create_in(files, folder);
+  create_later(*this, family_of(*this), folder, after);
+}
+
+void create_for_copy(const Credentials& original, const fs::path& folder, std::uint64_t after) {
+  create_later(original, random_hex(8), folder, after);
 }
 
 std::uint64_t Credentials::generation() const { return verify_files(read_files(folder_)).generation; }
@@ -245,6 +256,10 @@ Credentials Credentials::unpack(const std::string& packed, const fs::path& folde
   const std::uint64_t generation = verify_files(present).generation;
   if (credentials.cluster_id() != sent.cluster_id)
     throw std::runtime_error(fmt::format("{} holds another cluster's credentials", folder.string()));
+  // A copy keeps its own, however often its original's have been changed since.
+  if (const std::string own = family_of(credentials);
+      own != sent.cluster_id && own != family_of(files.at("authority.pem"), sent.cluster_id))
+    return credentials;
   // Two changes that were begun at once must end with the same set everywhere.
   if (std::tie(sent.generation, files.at("authority.pem")) >
       std::tie(generation, present.at("authority.pem")))

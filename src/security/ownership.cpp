@@ -1,28 +1,101 @@
 #include "security/ownership.hpp"
 
 #include <fmt/format.h>
+#include <grp.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <string_view>
 #include <system_error>
+#include <vector>
 
 namespace troth::security {
+namespace {
 
-void require_own(const std::filesystem::path& path) {
-  // With a slash at its end, the name of a link is that of its target.
-  const std::filesystem::path name = path.has_filename() ? path : path.parent_path();
+namespace fs = std::filesystem;
+
+constexpr std::size_t entry_bytes = 16384;  // for one line of the system's list of users or of groups
+
+struct stat state_of(const fs::path& path, decltype(&::stat) examine) {
   struct stat state {};
+  if (examine(path.c_str(), &state) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot examine " + path.string());
+  return state;
+}
+
+void require_owner(const fs::path& path) {
   for (const auto examine : {::lstat, ::stat}) {
-    if (examine(name.c_str(), &state) != 0)
-      throw std::system_error(errno, std::generic_category(), "cannot examine " + name.string());
-    if (state.st_uid != ::geteuid() && state.st_uid != 0) {
-      throw std::runtime_error(fmt::format("{} belongs to another account (user {}); use one of your own",
-                                           name.string(), state.st_uid));
+    if (const uid_t owner = state_of(path, examine).st_uid; owner != ::geteuid() && owner != 0) {
+      throw std::runtime_error(
+          fmt::format("{} belongs to another account (user {}); use one of your own", path.string(), owner));
     }
   }
-  if ((state.st_mode & (S_IWOTH | S_ISVTX)) == S_IWOTH)
+}
+
+bool lets_replace(const struct stat& folder, mode_t writers) {
+  return (folder.st_mode & (writers | S_ISVTX)) == writers;
+}
+
+void refuse_if_open_to_all(const fs::path& path, const struct stat& state) {
+  if (lets_replace(state, S_IWOTH))
     throw std::runtime_error(
-        fmt::format("every account can write to {}; run chmod o-w on it", name.string()));
+        fmt::format("every account can write to {}; run chmod o-w on it", path.string()));
+}
+
+// Many systems give each user a group of that name. A container's volume has one that no account is in.
+bool has_other_members(gid_t id) {
+  std::vector<char> group_text(entry_bytes);
+  std::vector<char> user_text(entry_bytes);
+  group entry{};
+  passwd user{};
+  group* found = nullptr;
+  passwd* self = nullptr;
+  if (::getgrgid_r(id, &entry, group_text.data(), entry_bytes, &found) == ERANGE) return true;
+  if (id == 0 || found == nullptr) return false;
+  (void)::getpwuid_r(::geteuid(), &user, user_text.data(), entry_bytes, &self);
+  const std::string_view name = self == nullptr ? "" : user.pw_name;
+  for (char** member = entry.gr_mem; *member != nullptr; ++member) {
+    if (*member != name) return true;
+  }
+  return entry.gr_name != name;
+}
+
+// Requires: `folder` is absolute.
+void require_guarded_way(const fs::path& folder) {
+  fs::path here = folder.root_path();
+  struct stat state = state_of(here, ::stat);
+  bool is_mounted = true;
+  for (const fs::path& step : folder.relative_path()) {
+    if (step.empty() || step == ".") continue;
+    if ((state.st_mode & (S_IXGRP | S_IXOTH)) == 0) return;  // nobody else gets further
+    // A container's volumes are mounted open to all, and its user cannot change that.
+    if (!is_mounted) refuse_if_open_to_all(here, state);
+    here /= step;
+    if ((state.st_mode & S_IWOTH) != 0) require_owner(here);  // anybody could have made it
+    const dev_t above = state.st_dev;
+    state = state_of(here, ::stat);
+    is_mounted = state.st_dev != above;
+  }
+  if (lets_replace(state, S_IWGRP) && has_other_members(state.st_gid)) {
+    throw std::runtime_error(
+        fmt::format("other accounts of its group can write to {}; run chmod g-w on it", here.string()));
+  }
+}
+
+}  // namespace
+
+void require_own(const fs::path& path) {
+  // With a slash at its end, the name of a link is that of its target.
+  const fs::path name = path.has_filename() ? path : path.parent_path();
+  require_owner(name);
+  refuse_if_open_to_all(name, state_of(name, ::stat));
+}
+
+void require_guarded(const fs::path& folder) {
+  require_own(folder);
+  require_guarded_way(fs::absolute(folder));
+  require_guarded_way(fs::canonical(folder));
 }
 
 }  // namespace troth::security

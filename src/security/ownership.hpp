@@ -9,4 +9,8 @@ namespace troth::security {
 // stands in its place, belongs to neither this user nor root, or if everybody may replace what it holds.
 void require_own(const std::filesystem::path& path);
 
+// The same, and also if its group lets others replace what it holds, or if any account could replace a folder
+// on the way to it, or could have made one of those.
+void require_guarded(const std::filesystem::path& folder);
+
 }  // namespace troth::security

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "folder/identity.hpp"
+#include "security/ancestry.hpp"
 
 namespace troth::cli {
 
@@ -41,7 +42,8 @@ void drop_addresses(const fs::path& dir) {
 }
 
 void draw_new_keys(const fs::path& dir, std::uint64_t after) {
-  Credentials::load(dir / keeper::credentials_folder).create_successor(clear_next_keys(dir), after);
+  const Credentials original = Credentials::load(dir / keeper::credentials_folder);
+  security::create_for_copy(original, clear_next_keys(dir), after);
   drop_addresses(dir);
   take_next_keys(dir);
 }

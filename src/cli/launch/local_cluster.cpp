@@ -32,6 +32,7 @@ constexpr const char* cluster_file = "cluster.json";
 constexpr const char* opened_file = "cluster.opened";
 constexpr std::size_t max_join_addresses = 4;
 constexpr std::size_t folders_at_once = 32;
+constexpr Duration disk_patience = 5s;
 
 // Returns the number of machines and their common settings.
 std::pair<std::uint32_t, Json> settle_shape(const fs::path& dir, const ClusterOptions& options) {
@@ -159,10 +160,15 @@ int start_keeper(const fs::path& dir, int leash) {
 }
 
 std::string await_keeper(const fs::path& dir, int pid) {
-  for (;; std::this_thread::sleep_for(2ms)) {
+  for (Instant next_trial = now() + disk_patience;; std::this_thread::sleep_for(2ms)) {
     check_interrupt();
     if (const Names address = keeper::read_addresses(dir / keeper::address_file); !address.empty())
       return address.front();
+    // A greeting may take long. But on a disk that takes no writes, the address would never come.
+    if (now() > next_trial) {
+      keeper::Draft(dir).append("\n");
+      next_trial = now() + disk_patience;
+    }
     if (int status = 0; ::waitpid(pid, &status, WNOHANG) == pid) {
       constexpr std::string_view prefix = "troth: ";
       const std::string words = keeper::last_line(dir / keeper::log_file);
@@ -218,10 +224,19 @@ void start_cluster(const ClusterOptions& options, int leash) {
   std::vector<FolderFacts> facts;
   for (const fs::path& folder : keeper_folders(dir)) {
     if (!fs::exists(folder / keeper::retired_file)) facts.push_back(facts_of(folder));
+    if (options.origin == Origin::untold && keeper::is_borrowed(folder, dir))
+      keeper::refuse_borrowed(folder, dir);
   }
   if (options.origin == Origin::copy) mend_credentials(dir);
   settle_cluster_origin(dir, options.origin, facts);
   const std::string credentials = credentials_in(dir).pack();
+
+  // Retired ones too, which are never prepared.
+  for (const fs::path& folder : keeper_folders(dir)) {
+    if (options.origin == Origin::restored && keeper::is_borrowed(folder, dir) &&
+        !keeper::running_keeper(folder))
+      keeper::note_launcher(folder, keeper::home_of(dir));
+  }
 
   std::vector<fs::path> stopped;
   Names addresses;
@@ -259,6 +274,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
       if (config.name != "m0")
         config.listen = keeper::parse_endpoint(config.listen).host;  // a port is for the first
       keeper::save_config(folder, config);
+      if (keeper::is_linked(folder, dir)) keeper::note_launcher(folder, keeper::home_of(dir));
     };
     // A cluster that has run before goes on without the machines that cannot start, as it does over ssh.
     std::set<std::string> failures;

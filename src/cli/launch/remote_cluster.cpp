@@ -26,10 +26,34 @@ struct Plan {
   std::vector<HostEntry> hosts;
   SshOptions ssh;
   std::string disk;
+  std::string inner_disk;  // the way to it from the launcher's folder, if it is that one or inside it
   Json settings = Json::object();
   keeper::Home home;  // of the launcher's folder; earlier releases noted none
 };
-TROTH_JSON(Plan, format, hosts, ssh, disk, settings, home)
+TROTH_JSON(Plan, format, hosts, ssh, disk, inner_disk, settings, home)
+
+fs::path disk_of(const fs::path& disk, const security::Credentials& credentials) {
+  return disk / ("troth-" + credentials.cluster_id());
+}
+
+// Keepers' folders that are inside the launcher's go with it, when it is renamed or copied.
+void follow_inner_disk(Plan& plan, const fs::path& dir, const security::Credentials& credentials) {
+  if (plan.disk.empty()) return;
+  const bool is_shared = plan.settings.value("one_disk", false);
+  // Earlier releases noted none.
+  if (plan.home.inode == 0 && is_shared && fs::exists(dir / hosts_file)) plan.inner_disk = ".";
+  const fs::path disk = plan.inner_disk == "." ? dir : dir / plan.inner_disk;
+  const auto found = std::ranges::count_if(plan.hosts, [&](const HostEntry& host) {
+    return fs::exists(disk_of(disk, credentials) / hosts_folder / host.name);
+  });
+  // Otherwise each host has that path on a disk of its own.
+  if (std::error_code absent; !plan.inner_disk.empty() && found >= (is_shared ? 1 : std::ssize(plan.hosts)) &&
+                              !fs::equivalent(plan.disk, disk, absent))
+    plan.disk = disk;
+  std::error_code unreachable;
+  const fs::path way = fs::relative(plan.disk, dir, unreachable);
+  plan.inner_disk = way.empty() || *way.begin() == ".." ? fs::path() : way;
+}
 
 Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   if (options.machines > 0 || !keeper_folders(dir).empty()) {
@@ -82,6 +106,7 @@ struct Arrival {
   bool has_disk;
   Allegiance allegiance;
   FolderFacts facts;
+  keeper::Home launcher;
 };
 
 // One `up`, from the hosts' first answers until their keepers listen.
@@ -104,7 +129,8 @@ class Launch {
       if (answer.value("retired", false) && !revives_retired) return retired_.push_back(session.host().name);
       order_.hints.push_back(answer.at("hint"));
       arrivals_.push_back({&session, answer.at("address"), answer.at("has_disk"),
-                           answer.value("allegiance", Allegiance()), answer.value("facts", FolderFacts())});
+                           answer.value("allegiance", Allegiance()), answer.value("facts", FolderFacts()),
+                           answer.value("launcher", keeper::Home())});
     });
   }
 
@@ -119,6 +145,17 @@ class Launch {
              retired_.emplace_back(arrival.session->host().name), arrival.facts.path);
       return true;
     });
+  }
+
+  // Clusters that share credentials and a --disk have the same paths on their hosts.
+  void refuse_others_folders(const fs::path& dir) const {
+    for (const Arrival& arrival : arrivals_) {
+      const bool is_anothers = arrival.launcher.inode != 0 ? keeper::is_another_than(dir, arrival.launcher)
+                                                           : !founded_ && !plan_.disk.empty();
+      if (arrival.has_disk && is_anothers)
+        keeper::refuse_borrowed(fmt::format("{} on {}", arrival.facts.path, arrival.session->host().name),
+                                dir);
+    }
   }
 
   // Returns the addresses of all that run.
@@ -205,7 +242,7 @@ Names hosts_of(const fs::path& dir) {
 
 bool is_copied_launcher(const fs::path& dir) {
   const Plan plan = keeper::load_versioned(dir / hosts_file).value_or(Plan{});
-  return plan.home.inode != 0 && keeper::is_another_than(dir, plan.home);
+  return keeper::is_another_than(dir, plan.home);
 }
 
 void drop_host(const fs::path& dir, const std::string& name) {
@@ -241,12 +278,15 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) : dir_(fu
   const security::Credentials credentials =
       options.origin == Origin::copy ? security::Credentials::load(dir / keeper::credentials_folder)
                                      : credentials_in(dir);
-  const fs::path disk = plan.disk.empty() ? dir : fs::path(plan.disk) / ("troth-" + credentials.cluster_id());
+  follow_inner_disk(plan, dir, credentials);
+  const fs::path disk = plan.disk.empty() ? dir : disk_of(plan.disk, credentials);
 
   sessions_.emplace(plan.hosts, plan.ssh);
   for (SshSession& session : *sessions_) {
     session.send({{"task", "launch"},
                   {"life", life},
+                  {"launcher", keeper::home_of(dir)},
+                  {"takes_over", options.origin == Origin::restored},
                   {"one_disk", plan.settings.value("one_disk", false)},
                   {"folder", life == Life::temporary ? fs::path(plan.disk)
                                                      : disk / hosts_folder / session.host().name}});
@@ -257,6 +297,7 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) : dir_(fu
   for (SshSession& session : *sessions_) launch.meet(session, !options.hosts.empty());
   launch.leave_other_side();
   settle_cluster_origin(dir, options.origin, launch.folders());
+  if (options.origin == Origin::untold) launch.refuse_others_folders(dir);
   std::erase_if(plan.hosts,
                 [&](const HostEntry& host) { return std::ranges::count(launch.retired(), host.name) > 0; });
   if (plan.home.inode == 0 || options.origin != Origin::untold) plan.home = keeper::home_of(dir);
@@ -331,8 +372,11 @@ void serve_launch(const Json& greeting) {
   if (life == Life::leased) lease.emplace(folder);
   if (life == Life::temporary) folder = lease.emplace("", folder).dir() / "machines" / "this";
   const bool has_disk = fs::exists(folder / keeper::config_file);
+  const keeper::Home launcher = greeting.value("launcher", keeper::Home());
+  if (has_disk && greeting.value("takes_over", false)) keeper::note_launcher(folder, launcher);
   // A keeper takes that only as it starts, and its jobs may be waiting for it.
-  if (greeting.value("one_disk", false) && keeper::running_keeper(folder) &&
+  if (greeting.value("one_disk", false) && !keeper::differ(keeper::launcher_of(folder), launcher) &&
+      keeper::running_keeper(folder) &&
       !keeper::load_config(folder).value_or(Json::object()).value("one_disk", false))
     stop_keepers({folder});
   const Names running =
@@ -340,6 +384,7 @@ void serve_launch(const Json& greeting) {
   tell_launcher({{"hint", ssh_hint()},
                  {"has_disk", has_disk},
                  {"facts", facts_of(folder)},
+                 {"launcher", keeper::launcher_of(folder)},
                  {"allegiance", allegiance_of(folder)},
                  {"retired", fs::exists(folder / keeper::retired_file)},
                  {"address", running.empty() ? "" : running.front()}});
@@ -353,6 +398,8 @@ void serve_launch(const Json& greeting) {
   try {
     // Whoever owns the folders above could put another in this one's place.
     if (life != Life::temporary) keeper::make_private_folder(folder.parent_path().parent_path());
+    keeper::make_private_folder(folder);
+    keeper::note_launcher(folder, launcher);
     tell_launcher({{"address", start_host(folder, *order, ssh_hint(), lease ? lease->leash() : -1)}});
     if (!order->value("keep", false) && !hear_launcher()) return undo();
   } catch (const std::exception&) {

@@ -7,6 +7,7 @@
 #include "keeper/membership/ledger.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "security/ancestry.hpp"
 
 namespace troth::keeper {
 
@@ -36,6 +37,14 @@ constexpr const char* guide_file = "guide";  // the address of the relay that th
 // One that returns to a site's etcd finds its cluster there, so a silent peer must not hold it up.
 bool needs_greeting(const Machine& machine) {
   return !machine.uses_site_etcd() || machine.config.cluster == not_yet_joined;
+}
+
+bool is_superseded(const Machine& machine, const Names& strangers) {
+  const auto credentials = security::Credentials::load(machine.dir() / credentials_folder);
+  return std::ranges::any_of(strangers, [&](const std::string& address) {
+    const Endpoint stranger = parse_endpoint(address);
+    return security::has_successor_at(stranger.host, stranger.port, credentials);
+  });
 }
 
 void throw_if_expelled(const Json& answer) {
@@ -109,12 +118,15 @@ bool Election::greet() {
   greeted_ = addresses.empty() || std::ranges::any_of(addresses, answers);
   // Once a member runs, one stranger may just have taken a dead peer's port.
   const std::size_t tolerated = is_new || is_first ? 0 : 1;
-  if (strangers > tolerated && strangers == addresses.size() && !machine_.rekeyed) {
-    throw Expelled(
-        addresses.front() +
-        " does not accept these credentials: it belongs to another cluster, or they have been changed");
-  }
-  return greeted_;
+  if (strangers <= tolerated || strangers < addresses.size() || machine_.rekeyed) return greeted_;
+  const std::string problem =
+      addresses.front() +
+      " does not accept these credentials: it belongs to another cluster, or they have been changed";
+  // One that has run before waits for its peers, which call it from their new ports.
+  if (is_new || (is_first && machine_.config.last_address.empty()) || is_superseded(machine_, addresses))
+    throw Expelled(problem);
+  if (foreigners_.insert(addresses.front()).second) log_line(problem);
+  return false;
 }
 
 bool Election::greet_guide_from(const std::string& address) {
