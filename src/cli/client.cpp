@@ -241,12 +241,15 @@ void Client::pass_over_silent_keepers(keeper::Timeout timeout) {
 std::optional<Json> Client::refuse_if_copy() {
   std::vector<fs::path> folders = keeper_folders(dir_);
   std::ranges::copy(keeper::list_folder(dir_ / hosts_folder), std::back_inserter(folders));
-  if (folders.empty() && is_copied_launcher(dir_)) {
+  const auto is_borrowed = [&](const fs::path& folder) { return keeper::is_borrowed(folder, dir_); };
+  if (folders.empty() ? is_copied_launcher(dir_) : std::ranges::any_of(folders, is_borrowed)) {
     throw MayBeCopy(fmt::format(
         "{0} is a copy of the folder of a cluster that is running. To reach that cluster, give its own "
         "folder, or add --connect {1}. To have the copy take its place, run troth up --dir {0} --restored",
         dir_.string(), dialled_));
   }
+  const auto is_linked = [&](const fs::path& folder) { return keeper::is_linked(folder, dir_); };
+  if (!std::ranges::all_of(folders, is_linked)) std::erase_if(folders, is_linked);
   const auto is_in_use = [](const fs::path& folder) {
     return keeper::running_keeper(folder) || keeper::is_locked_elsewhere(folder);
   };

@@ -140,8 +140,7 @@ class Keeper {
     in_background([&] {
       try {
         election_.greet();
-        machine_.janitor.post(
-            [this] { replace_file(machine_.dir() / address_file, machine_.self.address + "\n"); });
+        publish_address();
         election_.run();
       } catch (const std::exception& refusal) {
         stop_because(refusal.what());
@@ -191,6 +190,17 @@ class Keeper {
     if (std::exchange(members_changed_, false)) remember_peers();
     look_for_stop_file();
     machine_.loop.after(tick_period, [this] { tick(); });
+  }
+
+  // Launchers and clients wait for it, so it is tried until the disk has room.
+  void publish_address() {
+    machine_.janitor.post([this] {
+      try {
+        replace_file(machine_.dir() / address_file, machine_.self.address + "\n");
+      } catch (const std::runtime_error&) {
+        machine_.loop.post([this] { machine_.loop.after(tick_period, [this] { publish_address(); }); });
+      }
+    });
   }
 
   // Until its name exists, the machine that is to found the cluster cannot know that it is the one.
