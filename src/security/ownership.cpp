@@ -1,21 +1,15 @@
 #include "security/ownership.hpp"
 
 #include <fmt/format.h>
-#include <grp.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <string_view>
 #include <system_error>
-#include <vector>
 
 namespace troth::security {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::size_t entry_bytes = 16384;  // for one line of the system's list of users or of groups
 
 struct stat state_of(const fs::path& path, decltype(&::stat) examine) {
   struct stat state {};
@@ -33,32 +27,10 @@ void require_owner(const fs::path& path) {
   }
 }
 
-bool lets_replace(const struct stat& folder, mode_t writers) {
-  return (folder.st_mode & (writers | S_ISVTX)) == writers;
-}
-
 void refuse_if_open_to_all(const fs::path& path, const struct stat& state) {
-  if (lets_replace(state, S_IWOTH))
+  if ((state.st_mode & (S_IWOTH | S_ISVTX)) == S_IWOTH)
     throw std::runtime_error(
         fmt::format("every account can write to {}; run chmod o-w on it", path.string()));
-}
-
-// Many systems give each user a group of that name. A container's volume has one that no account is in.
-bool has_other_members(gid_t id) {
-  std::vector<char> group_text(entry_bytes);
-  std::vector<char> user_text(entry_bytes);
-  group entry{};
-  passwd user{};
-  group* found = nullptr;
-  passwd* self = nullptr;
-  if (::getgrgid_r(id, &entry, group_text.data(), entry_bytes, &found) == ERANGE) return true;
-  if (id == 0 || found == nullptr) return false;
-  (void)::getpwuid_r(::geteuid(), &user, user_text.data(), entry_bytes, &self);
-  const std::string_view name = self == nullptr ? "" : user.pw_name;
-  for (char** member = entry.gr_mem; *member != nullptr; ++member) {
-    if (*member != name) return true;
-  }
-  return entry.gr_name != name;
 }
 
 // Requires: `folder` is absolute.
@@ -72,14 +44,9 @@ void require_guarded_way(const fs::path& folder) {
     // A container's volumes are mounted open to all, and its user cannot change that.
     if (!is_mounted) refuse_if_open_to_all(here, state);
     here /= step;
-    if ((state.st_mode & S_IWOTH) != 0) require_owner(here);  // anybody could have made it
     const dev_t above = state.st_dev;
     state = state_of(here, ::stat);
     is_mounted = state.st_dev != above;
-  }
-  if (lets_replace(state, S_IWGRP) && has_other_members(state.st_gid)) {
-    throw std::runtime_error(
-        fmt::format("other accounts of its group can write to {}; run chmod g-w on it", here.string()));
   }
 }
 

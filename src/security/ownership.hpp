@@ -9,8 +9,7 @@ namespace troth::security {
 // stands in its place, belongs to neither this user nor root, or if everybody may replace what it holds.
 void require_own(const std::filesystem::path& path);
 
-// The same, and also if its group lets others replace what it holds, or if any account could replace a folder
-// on the way to it, or could have made one of those.
+// The same, and also if every account could replace a folder on the way to it.
 void require_guarded(const std::filesystem::path& folder);
 
 }  // namespace troth::security

@@ -141,7 +141,7 @@ Lease::Lease(fs::path dir, const fs::path& parent, fs::path farewell)
       throw std::runtime_error(dir_.string() + " has a running cluster; use 'troth submit'");
   }
   if (!dir_.empty()) return;
-  if (!parent.empty()) make_durable_folder(parent);
+  if (!parent.empty() && !fs::is_directory(parent)) keeper::make_private_folder(parent);
   const fs::path home = full_path(parent.empty() ? fs::temp_directory_path() : parent);
   is_in_systems_folder_ = parent.empty();
   clear_abandoned_in(home);

@@ -1,15 +1,10 @@
 """Folders in which another account could put its own in the place of a cluster's."""
 
-import grp
 import os
-import unittest
 
 from harness import ClusterTest
 
-OTHER_ACCOUNT = 54321
 
-
-@unittest.skipUnless(os.geteuid() == 0, "only root can give a folder to another account")
 class OpenFolderTest(ClusterTest):
     def setUp(self) -> None:
         super().setUp()
@@ -26,22 +21,8 @@ class OpenFolderTest(ClusterTest):
         self.above.chmod(0o1777)
         self.up()
 
-    def test_nor_may_another_account_have_made_one_first(self) -> None:
-        self.above.chmod(0o1777)
-        self.dir.parent.mkdir()
-        os.chown(self.dir.parent, OTHER_ACCOUNT, OTHER_ACCOUNT)
-        self.assert_refused(f"{self.dir.parent} belongs to another account", "up", "--dir", self.dir)
-
-    def test_a_group_with_other_accounts_may_not_write_to_the_folder(self) -> None:
-        self.dir.mkdir(parents=True)
-        for folder in (self.above, self.dir.parent, self.dir):
-            folder.chmod(0o775)
-        os.chown(self.dir, 0, grp.getgrnam("users").gr_gid)
-        self.assert_refused("chmod g-w", "up", "--dir", self.dir)
-        os.chown(self.dir, 0, 0)
-        self.up()
-
     def test_folders_that_troth_makes_pass_under_any_umask(self) -> None:
         self.addCleanup(os.umask, os.umask(0))
         self.up()
         self.wait(self.submit())
+        self.assertEqual(self.succeed("run", "--workers", 1, "--disk", "new/disk", *self.scripted()), "hello\n")
