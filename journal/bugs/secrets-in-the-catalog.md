@@ -10,3 +10,4 @@
   and a crash between two would have left a record that no coordinator could read. Their number now stays.
 - **Tests that changed.** Four took a job's program for its only file, and one's proxy could not pass on an upload. `test_jobs_leave_the_catalog_some_inodes` relied on a job that needed no new file.
   It now submits that job before the disk fills, and also checks that a later one is refused. So a cluster without two disks that have room now accepts no job, where it used to accept one that it could not finish.
+  A job that a restored catalog brings back after its deletion now fails, since its variables are gone. `test_a_deleted_job_that_is_done_again_can_be_read` therefore restores that job's files too.

@@ -144,10 +144,14 @@ class StoppedAfterSnapshotTest(SiteCase):
         job = self.submit_held()
         eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
         self.site.back_up("snapshot")
+        inputs = {file: file.read_bytes() for file in self.folder("m0").glob(f"kept/*/{job}.*")}
         self.release()
         self.wait(job)
         self.troth("delete", job)
         self.release_file.rmdir()
+        self.troth("down")
+        for file, content in inputs.items():  # a deleted job's variables are on no disk, except in a backup
+            file.write_bytes(content)
         self.go_on_from_snapshot()
         self.await_checkpoint(job, 2)
         time.sleep(2)  # for the first release
