@@ -9,7 +9,8 @@
 - A done result and letters were not set aside if a restored catalog had their job as unfinished.
 
 **Fix.** A keeper says how each stray last read, and a damaged one is mended. Whatever concerns a leaving machine is checked by a replicator, as other files are. Machines are asked apart, and none goes until all that are up have answered.
-The result and letters of a listed job are set aside too. A new coordinator takes no message until it has heard every machine that is up.
+The result and letters of a listed job are set aside too. A new coordinator takes no message until it has heard every machine that is up, or for 15 s.
+At first that wait had no end, and a machine whose disk refused a note gave no list. One full disk would so have stopped every `send`.
 
 **Tests.** `StrayTest`, `LossTest.test_unheard` and `LossTest.test_forget`.
 

@@ -592,9 +592,10 @@ std::vector<fs::path> BlobStore::kept_files() {
 }
 
 std::optional<bool> BlobStore::was_sound(const fs::path& path) {
-  const std::optional<Fingerprint> seen = fingerprint(path);
+  std::optional<Fingerprint> seen;
+  if (!surely([&] { return (seen = fingerprint(path)).has_value(); })) return false;
   const std::lock_guard lock(mutex_);
-  if (const auto known = seen ? verified_.find(*seen) : verified_.end(); known != verified_.end())
+  if (const auto known = verified_.find(*seen); known != verified_.end())
     return known->second.hash == hash_of_kept(path);
   return doubted_.contains(path) ? std::optional(false) : std::nullopt;
 }

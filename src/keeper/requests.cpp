@@ -309,16 +309,22 @@ Json Requests::release(const Json& request) {
       drop_idle_marks(machine_.dir(), request["wanted"]);
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
-  if (request.contains("done") && request.at("boot") == machine_.self.boot) {
-    revoke_deletions(machine_.dir(), deleted_at_start_, request["done"], request.at("standing"));
-    answer["knew_deleted"] = read_deletions(machine_.dir() / deletions_file).lives;
+  // A disk that is full must still say what it keeps.
+  try {
+    if (request.contains("done") && request.at("boot") == machine_.self.boot) {
+      revoke_deletions(machine_.dir(), deleted_at_start_, request["done"], request.at("standing"));
+      answer["knew_deleted"] = read_deletions(machine_.dir() / deletions_file).lives;
+    }
+    if (request.contains("revived"))
+      revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
+    if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
+    if (request.contains("standing"))
+      note_standing(machine_.dir(),
+                    {machine_.identity.id(), request["standing"], request.value("upgrade", "")});
+  } catch (const std::system_error& error) {
+    log_line(std::string("cannot note which jobs are deleted: ") + error.what());
+    answer["unnoted"] = true;
   }
-  if (request.contains("revived"))
-    revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
-  if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
-  if (request.contains("standing"))
-    note_standing(machine_.dir(),
-                  {machine_.identity.id(), request["standing"], request.value("upgrade", "")});
   return answer;
 }
 

@@ -217,10 +217,8 @@ void Coordinator::tick() {
 
 bool Coordinator::awaits_canvass(const Json& request) {
   // A message that the catalog has lost is set aside before its name can take other bytes.
-  if (request.at("type") == "post" && request.at("emitted") == false && !repairer_.has_canvassed()) {
-    repairer_.release_files();
+  if (request.at("type") == "post" && request.at("emitted") == false && repairer_.is_first_canvassing())
     return true;
-  }
   return needs_canvass(request) && !has_receipt_for_present(request) && repairer_.is_canvassing();
 }
 

@@ -53,6 +53,7 @@ void Departures::take_census() {
   });
   std::multimap<Instant, std::string> absent;  // and not replaced, the longest first
   std::size_t newcomers = 0;
+  std::optional<std::uint64_t> last_job;
   remaining_ = staying_ = 0;
   for (const auto& [name, entry] : roster.entries()) {
     const double notice = entry.report.notice_seconds;
@@ -69,6 +70,11 @@ void Departures::take_census() {
     Leaving& own = leaving_[name] = before[name];
     if (own.boot != entry.report.member.boot) {
       own = {entry.report.member.boot};
+      if (!last_job) {
+        last_job = 0;
+        for (const auto& [id, job] : jobs_) last_job = std::max(*last_job, job->record().sequence);
+      }
+      own.last_job = *last_job;
       if (now() >= gathered_at_) gathers_until_ = now() + longest_gathering;
       gathered_at_ = std::min(now() + gathering_gap, gathers_until_);
     }
@@ -198,10 +204,15 @@ Account Departures::account_for(Parting parting, const Names& machines) {
   const auto is_up = parting == Parting::forget ? &Roster::is_up : &Roster::stays;
   Account account(parting, machines, {remaining_, std::bind_front(is_up, &leadership_.roster)});
   if (parting == Parting::retire && !trials_) trials_.emplace(leadership_);
+  // A busy cluster always has a new job that is yet to start.
+  std::uint64_t last_tried = 0;
+  for (const std::string& name : parting == Parting::retire ? machines : Names())
+    last_tried = std::max(last_tried, leaving_.at(name).last_job);
   for (const auto& [id, job] : jobs_) {
     job->list_needs(account);
     if (GroupShelter* const shelter = shelter_of(*job)) shelter->list_needs(account);
-    if (parting == Parting::retire && job->accepted() && !job->ended()) trials_->list_need(*job, account);
+    if (job->record().sequence <= last_tried && job->accepted() && !job->ended())
+      trials_->list_need(*job, account);
   }
   repairer_.list_needs(account);
   if (parting == Parting::drain) list_duties(account);
@@ -221,8 +232,7 @@ void Departures::release_drained() {
     if (leaver.cut_by) drained.push_back(name);
   }
   if (drained.empty()) return;
-  const bool all_go = noticed_.size() == leadership_.roster.entries().size();
-  const Account account = account_for(all_go ? Parting::halt : Parting::drain, drained);
+  const Account account = account_for(all_halt() ? Parting::halt : Parting::drain, drained);
   for (const std::string& name : drained) {
     const Need* const need = account.need_of(name);
     leaving_.at(name).need = need == nullptr ? "" : need->describe();

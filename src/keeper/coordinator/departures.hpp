@@ -40,6 +40,7 @@ class Departures {
     std::string boot;
     std::optional<Instant> cut_by;  // if it has had notice
     std::string need = "it has just had notice";
+    std::uint64_t last_job = 0;  // the sequence of the latest that was submitted before it began to leave
   };
 
   void take_census();
@@ -47,6 +48,7 @@ class Departures {
   [[nodiscard]] bool should_resign() const;
   [[nodiscard]] bool have_jobs_stopped() const;
   [[nodiscard]] Names holders() const;
+  [[nodiscard]] bool all_halt() const { return noticed_.size() == leadership_.roster.entries().size(); }
   [[nodiscard]] bool has_had_notice(const Roster::Entry& entry) const;
   // "", or why the others could not go on if `machine` retired now.
   [[nodiscard]] std::string need_of_cluster(const std::string& machine) const;

@@ -56,7 +56,7 @@ GroupShelter::Latest GroupShelter::latest_in(const Stocks& stocks) {
   return latest;
 }
 
-GroupShelter::Sites GroupShelter::survey() const {
+GroupShelter::Sites GroupShelter::survey(bool whole) const {
   const std::string& id = job_.record().submission.id;
   const Json* const named = leadership_.tree.find(board_key(crew_prefix, id));
   Crew crew = named == nullptr ? Crew() : named->get<Crew>();
@@ -65,11 +65,16 @@ GroupShelter::Sites GroupShelter::survey() const {
     crew.boots[job_.attempt()->machines[position]] = "";
   Sites sites;
   for (const auto& [name, entry] : leadership_.roster.entries()) {
-    if (entry.state != "up") continue;
-    sites[name] = {entry.report.member, leadership_.roster.stays(name), crew.boots.contains(name),
-                   std::ranges::binary_search(entry.report.stakes, id)};
+    const bool has_stake = std::ranges::binary_search(entry.report.stakes, id);
+    if (entry.state == "up" && (whole || has_stake || stocks_.contains(name)))
+      sites[name] = {entry.report.member, leadership_.roster.stays(name), crew.boots.contains(name),
+                     has_stake};
   }
   return sites;
+}
+
+bool GroupShelter::is_idle() const {
+  return !has_groups_ && !leadership_.roster.has_leaver_with_stake(job_.record().submission.id);
 }
 
 Names GroupShelter::unheard(const Sites& sites) const {
@@ -95,8 +100,8 @@ void GroupShelter::advance() {
   const Roster& roster = leadership_.roster;
   has_groups_ = has_groups_ || record.groups.checkpoints > 0 ||
                 leadership_.tree.find(board_key(crew_prefix, record.submission.id)) != nullptr;
-  if (is_busy_ || (!has_groups_ && !roster.has_leavers())) return;
-  Sites sites = survey();
+  if (is_busy_ || is_idle()) return;
+  const Sites sites = survey();
   std::erase_if(stocks_, [&](const auto& each) {
     return roster.find(each.first) == nullptr ||
            (each.second.copies.empty() && each.second.standing != standing_of(sites, each.first));
@@ -117,7 +122,7 @@ void GroupShelter::advance() {
   Round round{leadership_.machine.caller,
               record.submission.id,
               record.life,
-              std::move(sites),
+              survey(true),
               stocks_,
               std::move(asked),
               attempt == nullptr ? "" : attempt->machines.front(),
@@ -259,15 +264,19 @@ GroupShelter::Latest::mapped_type GroupShelter::Round::copy_part(const Latest::m
 
 void GroupShelter::list_needs(Account& account) {
   advance();
-  if (!has_groups_ && account.parting() != Parting::retire && account.parting() != Parting::drain) return;
+  if (is_idle()) return;
   const Sites sites = survey();
   Need need{.kind = Need::Kind::group_checkpoint,
             .owner = job_.record().submission.id,
             .holders = unheard(sites),
             .detail = problem_,
             .is_settled = true};
-  account.enter(need);
   need.is_being_checked = account.parting() == Parting::forget && has_news(sites);
+  // Only the others can tell what a dead machine had.
+  const bool are_dead = account.parting() == Parting::forget || account.parting() == Parting::drop;
+  if (are_dead && !need.holders.empty())
+    need.holders.assign(account.machines().begin(), account.machines().end());
+  account.enter(need);
   for (const auto& [id, copies] : latest_in(stocks_)) {
     const GroupOrder& order = copies.front().second.order;
     for (std::uint32_t part = 0; part < order.signal.committed.parts; ++part) {
@@ -275,7 +284,7 @@ void GroupShelter::list_needs(Account& account) {
       need.holders.clear();
       // These went down before they could be asked.
       std::ranges::copy_if(order.holders, std::back_inserter(need.holders), [&](const std::string& name) {
-        return !sites.contains(name) && !stocks_.contains(name);
+        return !leadership_.roster.is_up(name) && !stocks_.contains(name);
       });
       for (const auto& [name, copy] : copies) {
         if (!copy.parts.contains(part)) continue;

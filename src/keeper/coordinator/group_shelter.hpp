@@ -59,7 +59,9 @@ class GroupShelter {
 
   [[nodiscard]] static std::string standing_of(const Sites& sites, const std::string& machine);
   [[nodiscard]] static Latest latest_in(const Stocks& stocks);
-  [[nodiscard]] Sites survey() const;
+  // Those that have nothing of the job are left out, unless it is to be `whole`.
+  [[nodiscard]] Sites survey(bool whole = false) const;
+  [[nodiscard]] bool is_idle() const;
   // The machines that must be asked before anything is sure.
   [[nodiscard]] Names unheard(const Sites& sites) const;
   [[nodiscard]] bool has_news(const Sites& sites) const;

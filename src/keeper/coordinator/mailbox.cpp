@@ -73,13 +73,7 @@ Letter Mailbox::letter_at(bool is_emitted, std::size_t position) {
   letter.bytes = letter.blob.bytes - letter_line(job_, life_, is_emitted, letter.name).size();
   const BlobReplicator& copies = replicator_of(page);
   letter.may_be_lost = !copies.lost_hash().empty() && copies.missing().contains(letter.blob.hash);
-  for (const Copy& copy : copies.copies()) {
-    const Roster::Entry* const entry = leadership_.roster.find(copy.machine);
-    if (entry == nullptr || entry->state == "down") continue;
-    Names& addresses = letter.addresses;
-    addresses.insert(entry->state == "up" ? addresses.begin() : addresses.end(),
-                     entry->report.member.address);
-  }
+  letter.addresses = leadership_.roster.addresses_of(copies.copies());
   return letter;
 }
 

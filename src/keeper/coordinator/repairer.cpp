@@ -8,6 +8,7 @@ constexpr std::size_t max_repairs = 8;
 constexpr Timeout holder_patience{500};
 // A machine whose disk hangs stays up for a while, and must not hold up every client.
 constexpr Timeout canvass_patience{2000};
+constexpr Timeout first_canvass_patience{15000};
 // A release lists every job's files, so it comes more seldom as they grow.
 constexpr std::size_t least_release_ticks = 3;
 constexpr std::size_t jobs_for_each_further_tick = 500;
@@ -76,7 +77,7 @@ void Repairer::guard_set_aside() {
   // A machine that is yet to report may have the second copy.
   if (awaits_any()) return;
   canvass_ends_.reset();
-  has_canvassed_ = true;
+  first_canvass_ends_ = Instant::min();
   if (roster.any_suspect().empty()) copier_.take(entries);
 }
 
@@ -207,6 +208,13 @@ bool Repairer::is_canvassing() {
   if (!awaits_any() || leadership_.is_ailing()) return false;
   if (!canvass_ends_) canvass_ends_ = now() + canvass_patience;
   if (now() > *canvass_ends_) return false;
+  release_files();
+  return true;
+}
+
+bool Repairer::is_first_canvassing() {
+  if (!first_canvass_ends_) first_canvass_ends_ = now() + first_canvass_patience;
+  if (now() > *first_canvass_ends_ || !awaits_any()) return false;
   release_files();
   return true;
 }
@@ -350,6 +358,11 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
     told = {.boot = told.boot, .strays = std::move(told.strays)};
     if (!told.strays) told_.erase(machine);
     return;
+  }
+  if (answer.contains("unnoted")) {
+    told.is_briefed = false;
+    told.deletions = 0;
+    told.undeleted.clear();
   }
   if (answer.contains("knew_deleted")) {
     told.knew_deleted = answer["knew_deleted"];

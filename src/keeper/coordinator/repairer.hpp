@@ -45,8 +45,8 @@ class Repairer {
   [[nodiscard]] bool has_heard_all() const;
   // Asks those that have not, and returns whether their answers are still worth waiting for.
   [[nodiscard]] bool is_canvassing();
-  // Whether all have answered at some time in this reign, however long that took.
-  [[nodiscard]] bool has_canvassed() { return has_canvassed_ = has_canvassed_ || !awaits_any(); }
+  // The same for the first time in this reign, which is worth a longer wait.
+  [[nodiscard]] bool is_first_canvassing();
   // Enters what is set aside, and what machines may have that have not answered.
   void list_needs(Account& account);
 
@@ -109,7 +109,7 @@ class Repairer {
   std::string last_told_;
   std::uint64_t version_ = 1;    // grows when some kept files are no longer wanted
   std::set<std::string> asked_;  // the machines whose answers are awaited
-  bool has_canvassed_ = false;
+  std::optional<Instant> first_canvass_ends_;
   std::size_t ticks_since_release_ = 0;
 };
 

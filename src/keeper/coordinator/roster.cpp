@@ -337,6 +337,14 @@ bool Roster::is_leaving(const std::string& name) const {
   return first != entries_.end() && std::any_of(entries_.begin(), entries_.find(name), could_share);
 }
 
+bool Roster::has_leaver_with_stake(const std::string& job) const {
+  const auto has_stake = [&](const std::string& name) {
+    return find(name) != nullptr && std::ranges::binary_search(find(name)->report.stakes, job);
+  };
+  return std::ranges::any_of(noticed_, has_stake) ||
+         std::ranges::any_of(retiring_, [&](const auto& each) { return has_stake(each.first); });
+}
+
 bool Roster::has_lingering() const {
   return std::ranges::any_of(retiring_, [](const auto& each) { return each.second.lingers; });
 }
@@ -392,6 +400,16 @@ void Roster::save() {
 const Roster::Entry* Roster::find(const std::string& name) const {
   const auto entry = entries_.find(name);
   return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+Names Roster::addresses_of(const std::vector<Copy>& copies) const {
+  Names addresses;
+  for (const Copy& copy : copies) {
+    if (const Entry* const entry = find(copy.machine); entry != nullptr && entry->state != "down")
+      addresses.insert(entry->state == "up" ? addresses.begin() : addresses.end(),
+                       entry->report.member.address);
+  }
+  return addresses;
 }
 
 bool Roster::is_up(const std::string& name) const {

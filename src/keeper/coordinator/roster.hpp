@@ -84,13 +84,16 @@ class Roster {
   [[nodiscard]] const std::set<std::string>& founders() const { return founders_; }
   [[nodiscard]] const NamedAddresses& dropped() const { return dropped_; }
   [[nodiscard]] const Entry* find(const std::string& name) const;
+  // Of the machines of those copies that are not down. Suspects come last.
+  [[nodiscard]] Names addresses_of(const std::vector<Copy>& copies) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
   [[nodiscard]] std::size_t count_up() const;                     // with those that retire
   [[nodiscard]] bool is_retiring(const std::string& name) const;  // or has notice
   [[nodiscard]] bool stays(const std::string& name) const { return is_up(name) && !is_retiring(name); }
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
-  [[nodiscard]] bool has_leavers() const { return !retiring_.empty() || !noticed_.empty(); }
+  // Whether a machine that retires or has notice may have checkpoints of that job.
+  [[nodiscard]] bool has_leaver_with_stake(const std::string& job) const;
   [[nodiscard]] bool has_lingering() const;
   // So does one that is yet to be retired.
   [[nodiscard]] bool lingers(const std::string& name) const {

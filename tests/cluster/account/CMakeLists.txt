@@ -6,7 +6,7 @@ endforeach()
 
 troth_cluster_test(account_starters -m unittest -v test_evidence.StarterTest)
 troth_cluster_test(account_evidence -m unittest -v test_evidence.EvidenceTest)
-troth_cluster_test(account_set_aside -m unittest -v test_strays.StrayTest)
+troth_cluster_test(account_set_aside -m unittest -v test_strays.StrayTest test_stalls.StallTest)
 troth_cluster_test(account_letters -m unittest -v test_letters.LetterTest)
 troth_cluster_test(account_checkpoints -m unittest -v test_checkpoints.CheckpointTest)
 troth_cluster_test(account_groups -m unittest -v test_checkpoints.GroupTest)

@@ -44,6 +44,17 @@ class StarterTest(RaceCase):
         self.troth("submit", "--", BIN.parent / "tests/licensed", self.scratch)
         self.troth("retire", "m1")
 
+    def test_a_job_that_comes_after_the_command_needs_no_trial(self) -> None:
+        self.up(3)
+        blocker = self.submit_held(options=("--no-checkpoints",))
+        self.await_running(blocker, 3)
+        name = next(name for name in self.names() if name != self.settle()["coordinator"])
+        with self.start("retire", "--dir", self.dir, "--timeout", 60, name) as retiring:
+            eventually("it is retiring", lambda: self.machine(name)["retiring"])
+            self.submit("--main-seconds", 1000)
+            self.release()
+            self.assertEqual(retiring.communicate()[0], f"{name} is retired\n")
+
     def test_an_idle_coordinator_waits_for_a_job_that_cannot_save(self) -> None:
         self.up(3)
         coordinator = self.settle()["coordinator"]
