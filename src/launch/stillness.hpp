@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 namespace troth::launch {
@@ -13,12 +14,17 @@ struct Stillness {
   std::string machine;
   bool any_stirs = false;         // some task has just run, or waits for what will end by itself
   bool any_long_at_work = false;  // some task shows progress, and has much of it to lose
+  // Some of the machines on which a task has waited in a file system for seconds.
+  std::set<std::string> hung{};
+  static constexpr std::size_t most_hung = 64;
 
   bool operator==(const Stillness&) const = default;
 
   void include(const Stillness& other) {
     any_stirs |= other.any_stirs;
     any_long_at_work |= other.any_long_at_work;
+    for (auto each = other.hung.begin(); each != other.hung.end() && hung.size() < most_hung; ++each)
+      hung.insert(*each);
     if (other.seconds <= seconds) return;
     seconds = other.seconds;
     task = other.task;
@@ -26,6 +32,6 @@ struct Stillness {
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Stillness, seconds, task, machine, any_stirs,
-                                                any_long_at_work)
+                                                any_long_at_work, hung)
 
 }  // namespace troth::launch

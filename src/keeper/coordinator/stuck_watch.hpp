@@ -22,10 +22,20 @@ class StuckWatch {
   [[nodiscard]] std::string judge(const launch::Stillness& seen, Instant& stirred_at, Instant now) {
     if (seen.any_stirs || seen.seconds == 0) stirred_at = now;
     const Duration waited = to_duration(seen.seconds);
-    const bool holds_all_up = std::min(waited, now - stirred_at) >= patience_;
-    if (!holds_all_up && (waited < patience_ * ratio_while_any_stirs || seen.any_long_at_work)) return "";
-    patience_ *= growth;
-    shunned_until_[seen.machine] = now + ratio_of_absence * waited;
+    // A stop teaches nothing about the waits of other groups that were under way by then.
+    const bool began_since_stop = now - waited >= stopped_at_;
+    const Duration patience = began_since_stop ? patience_ : patience_ / growth;
+    const bool holds_all_up = std::min(waited, now - stirred_at) >= patience;
+    if (!holds_all_up && (waited < patience * ratio_while_any_stirs || seen.any_long_at_work)) return "";
+    if (began_since_stop) {
+      patience_ *= growth;
+      stopped_at_ = now;
+    }
+    // Or the first of several bad machines would be back by the time that the last had been found.
+    std::set<std::string> machines = shunned(now - waited);
+    machines.insert(seen.machine);
+    machines.insert(seen.hung.begin(), seen.hung.end());
+    for (const std::string& machine : machines) shunned_until_[machine] = now + ratio_of_absence * waited;
     return fmt::format("on {}, the task of {} is stuck or slow: it has shown no progress for {:.0f} s",
                        seen.machine, seen.task, seen.seconds);
   }
@@ -46,6 +56,7 @@ class StuckWatch {
   static constexpr int ratio_of_absence = 30;
 
   Duration patience_ = std::chrono::seconds(10);
+  Instant stopped_at_ = Instant::min();
   std::map<std::string, Instant> shunned_until_;
 };
 

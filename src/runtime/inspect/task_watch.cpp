@@ -11,6 +11,7 @@ namespace troth::runtime {
 namespace {
 
 constexpr Duration between_looks = std::chrono::milliseconds(800);
+constexpr Duration long_file_wait = std::chrono::seconds(5);
 constexpr Duration long_at_work = std::chrono::seconds(10);
 constexpr Duration longest_break = std::chrono::minutes(5);
 constexpr std::uint64_t most_timeouts = 16;  // between two looks
@@ -60,13 +61,16 @@ launch::Stillness TaskWatch::look_at(const WorkerState& thread, Watch& watch,
     return {.any_stirs = true, .any_long_at_work = watch.age >= long_at_work};
   }
   watch.without_progress += passed_;
+  const bool has_hung = watch.without_progress >= long_file_wait && life == Life::still &&
+                        sights_.at(thread.thread_id.load()).wait == ThreadSight::Wait::file;
   return {.seconds = std::chrono::duration<double>(watch.without_progress).count(),
           .task = describe(task->spec),
           .machine = machine_,
           .any_stirs = life == Life::stirs,
           // It may compute and wait by turns.
           .any_long_at_work =
-              watch.age - watch.without_progress >= long_at_work && watch.without_progress < longest_break};
+              watch.age - watch.without_progress >= long_at_work && watch.without_progress < longest_break,
+          .hung = has_hung ? std::set{machine_} : std::set<std::string>()};
 }
 
 TaskWatch::Life TaskWatch::life_of_task(int thread, std::optional<Helpers>& helpers) {

@@ -49,5 +49,19 @@ TEST_F(StuckWatchTest, TheMachineIsShunnedOnlyForAWhile) {
   EXPECT_EQ(shunned_after(5min), std::set<std::string>{});
 }
 
+TEST_F(StuckWatchTest, BadMachinesThatAreFoundOneByOneAreAllShunnedInTheEnd) {
+  for (Duration wait = 11s; const char* const machine : {"m1", "m2", "m3", "m4", "m5"})
+    EXPECT_EQ(stops_in(std::exchange(wait, 4 * wait), {.machine = machine}), 1);
+  EXPECT_EQ(shunned_after(1h).size(), 5U);
+}
+
+TEST(StuckWatch, StopsGroupsThatGotStuckTogetherTogether) {
+  StuckWatch watch;
+  for (const char* const machine : {"m1", "m2", "m3"}) {
+    Instant stirred_at;
+    EXPECT_NE(watch.judge({.seconds = 11, .machine = machine}, stirred_at, Instant(12s)), "");
+  }
+}
+
 }  // namespace
 }  // namespace troth::keeper

@@ -65,6 +65,12 @@ class HungMountTest(WaiterTest):
         self.begin("pinned", "--no-checkpoints", hung="m1")
         self.assert_was_stuck(self.wait("pinned"), "m1", "look_up")
 
+    def test_a_job_leaves_several_machines_at_once(self) -> None:
+        self.up(5)
+        self.hang_mount()
+        self.begin("everywhere", hung="m[1-4]")
+        self.assert_was_stuck(self.wait("everywhere"), "m[1-4]", "look_up")
+
     def test_a_replay_ends_elsewhere(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
         self.up(3)

@@ -1,7 +1,8 @@
 // waiters WAY FOLDER [PREFIX]: tasks that take long, or read from a mount that hangs where the program's path
-// begins with PREFIX. Each adds a line to FOLDER/runs. FOLDER/mount is the hung file, a FIFO, while it
-// exists.
+// begins with the pattern PREFIX. Each adds a line to FOLDER/runs. FOLDER/mount is the hung file, a FIFO,
+// while it exists.
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -64,7 +65,8 @@ long take_long(const Arguments& arguments) {
 
 long look_up(const Arguments& arguments) {
   note_run(arguments);
-  if (std::filesystem::read_symlink("/proc/self/exe").string().starts_with(arguments.at(2)))
+  if (fnmatch((arguments.at(2) + '*').c_str(), std::filesystem::read_symlink("/proc/self/exe").c_str(), 0) ==
+      0)
     std::ifstream(arguments.at(1) + "/mount").get();
   return 1;
 }
@@ -96,6 +98,11 @@ future<long> root(const Arguments& arguments) {
   if (way == "tool") return spawn<look_up_by_tool>(arguments);
   if (way == "replayed") return spawn<look_up_and_wait>(on(1), arguments);
   std::vector<future<long>> terms;
+  if (way == "everywhere") {
+    for (std::uint64_t machine = 0; machine < 5; ++machine)
+      terms.push_back(spawn<look_up>(on(machine), arguments));
+    return spawn<sum>(terms);
+  }
   if (way == "group" || way == "trunk") {
     for (std::uint32_t group = 0; group < 3; ++group) {
       const troth::hints apart{.team = troth::part(group, 3), .group = true};
