@@ -199,6 +199,11 @@ void Job::guard_inputs() {
   if (resumes_finishing_) return resume_finishing();
   // Running nodes have their own copies, and may yet finish.
   if (!accepted_ || current_) return;
+  if (found_ && inputs_->secure()) {  // it can run again, and so takes mail again
+    found_.reset();
+    delivery_.reset();
+    result_.reset();
+  }
   const std::string& lost = inputs_->lost_hash();
   const std::string error = lost.empty() ? loss_of_source() : describe_blob(record_.submission, lost);
   if (!error.empty() && (lost.empty() || !seeks_result())) end("failed", error);
