@@ -42,7 +42,9 @@ Json Delivery::advance(KeptFiles& result, std::uint64_t files) {
                                   "result` fetches the files",
                                   folder)}};
   }
-  if (!outcome_.is_null() || now() < next_try_) return outcome_;
+  // The sweep comes first, since the result must still be secure when the job is recorded as done.
+  if (!outcome_.is_null()) return record_.out_writers.empty() ? outcome_ : Json();
+  if (now() < next_try_) return nullptr;
   if (!token_.empty()) {
     ++overdue_tries_;
     is_alone_ = true;
@@ -110,7 +112,7 @@ void Delivery::on_answer(const std::string& machine, const Json& answer) {
     error += "; `troth result` fetches them";
   }
   outcome_ = {{"folder", record_.submission.out}, {"machine", machine}, {"error", error}};
-  leadership_.wake();
+  call_off(leadership_.wake);
 }
 
 void Delivery::call_off(Action then) {

@@ -26,7 +26,7 @@ class Delivery {
   // Tries, if that is due. Returns null until the files are there or it has given up, and then the report's
   // "out". `files` counts the result's and the emitted ones.
   [[nodiscard]] Json advance(KeptFiles& result, std::uint64_t files);
-  // Calls `then` once no try of any coordinator can write. Nothing else may be called afterwards.
+  // Calls `then` once no try of any coordinator can write.
   void call_off(Action then);
 
   [[nodiscard]] const std::string& token() const { return token_; }  // "" between tries
