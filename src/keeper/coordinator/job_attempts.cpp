@@ -55,14 +55,7 @@ void Job::bench(const Names& machines) {
   }
 }
 
-// Any number of jobs may rest, and a machine that arrives is sent the orders of all of them at once.
-Order Job::idle_order() const {
-  Order order = whole_order();
-  if (!crew_.machines().empty()) return order;
-  order.submission = {.id = saved_.submission.id, .command = {saved_.submission.command.front()}};
-  order.whereabouts = {};
-  return order;
-}
+Order Job::idle_order() const { return whole_order(); }
 
 Order Job::whole_order() const {
   return {.submission = saved_.submission,

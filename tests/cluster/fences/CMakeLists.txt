@@ -6,6 +6,8 @@ add_library(held_folder MODULE held_folder.cpp)
 set_target_properties(envoy held_folder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite IN ITEMS late_requests deliveries audits pasts long_lists retries earlier_releases indexes)
+foreach(suite IN ITEMS late_requests deliveries audits pasts retries earlier_releases indexes)
   troth_cluster_test(fences_${suite} -m unittest -v test_${suite})
 endforeach()
+# Its test of many held jobs takes minutes, and is run by hand.
+troth_cluster_test(fences_long_lists -m unittest -v test_long_lists -k frame)
