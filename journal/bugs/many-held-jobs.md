@@ -6,4 +6,4 @@
 - **Fix.** News goes in frames of about 1 MiB. And any message may take several frames, so that no list throws at its sender.
 - **Test.** tests/cluster/fences/test_long_lists.py.
 - **Cost.** None for short messages. A receiver still refuses one of over 1 GiB.
-- **Left.** A machine that arrives is still sent every resting job's submission. Keepers accept an abridged order, but `Job::idle_order` makes none yet, since that has not passed all the tests of groups.
+- **Left.** A machine that arrives is still sent every resting job's submission. Keepers accept an abridged order, but `Job::idle_order` makes none yet, since that was not tested enough: its one run of this test was cut off at 100 s, under load.
