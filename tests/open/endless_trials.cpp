@@ -47,6 +47,17 @@ future<long> into_group(bool triggers) {
   return spawn<least>(spawn<pick>(half(0, triggers), start(2)), spawn<pick>(half(1, triggers), start(1)));
 }
 
+future<long> hop(long step, bool is_droppable) {
+  const troth::hints next{.place = troth::on_machine(step), .pinned = true, .droppable = is_droppable};
+  return spawn<hop>(next, advance(step), is_droppable);
+}
+
+future<long> hopping(bool triggers) {
+  Trials trials = start(1);
+  trials.push_back(spawn<hop>({.droppable = true}, 0, triggers));
+  return pick(std::move(trials));
+}
+
 troth::task<long> check_the_first(bool triggers) {
   const Trials trials = start(128);
   if (!triggers) co_await trials[0];
@@ -57,7 +68,7 @@ future<long> checked(bool triggers) { return spawn<check_the_first>(triggers); }
 
 future<long> root(const std::vector<std::string>& arguments) {
   const std::map<std::string, future<long> (*)(bool)> cases{
-      {"out_of_group", out_of_group}, {"into_group", into_group}, {"checked", checked}};
+      {"out_of_group", out_of_group}, {"into_group", into_group}, {"hopping", hopping}, {"checked", checked}};
   return cases.at(arguments.at(0))(arguments.at(1) == "1");
 }
 

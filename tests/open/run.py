@@ -12,7 +12,7 @@ import unittest
 from typing import NamedTuple
 
 HERE = pathlib.Path(__file__).resolve().parent
-HARNESSES = ("cluster", "support", "launching", "cluster/dashboard", "cluster/keepers")
+HARNESSES = ("cluster", "support", "launching", "cluster/dashboard", "cluster/keepers", "releases", "catalog")
 
 
 class Known(NamedTuple):

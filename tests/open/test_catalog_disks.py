@@ -1,17 +1,11 @@
 """Old and damaged disks that the catalog still cannot tell from others."""
 
-import pathlib
 import re
 import shutil
-import sys
 import tarfile
 
+import test_releases
 from harness import eventually
-
-TESTS = pathlib.Path(__file__).resolve().parents[1]
-sys.path += [str(TESTS / "releases")]
-
-import test_releases  # noqa: E402
 
 ISOLATED = True
 

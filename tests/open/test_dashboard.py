@@ -100,3 +100,12 @@ class DashboardTest(BrowsingTest, BugTest):
         is_seen = """const row = document.querySelector('#jobs tbody tr'), box = row.getBoundingClientRect();
                      return row.contains(document.elementFromPoint(box.left + 5, box.top + box.height / 2));"""
         self.assertTrue(self.browser.run(is_seen), "its first job is out of sight")
+
+    def test_the_search_ignores_case_beyond_ascii(self) -> None:
+        self.watch(1)
+        self.wait(job := self.launch("echo_job", "fail", "Échec"), "failed")
+        self.wait(other := self.sweep())
+        self.await_text("#jobs", job, other)
+        self.browser.type("#find", "échec" if TRIGGER else "ÉCHEC")
+        eventually("it has searched", lambda: other not in self.browser.text("#jobs"))
+        self.assertTrue(job in self.browser.text("#jobs"), "the job is not found")

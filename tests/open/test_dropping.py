@@ -17,3 +17,6 @@ class DroppingTest(BugTest):
 
     def test_trials_do_not_starve_the_task_that_checks_them(self) -> None:
         self.assert_ends("checked", machines=2, workers=1)
+
+    def test_a_trial_whose_droppable_steps_change_machines_is_dropped(self) -> None:
+        self.assert_ends("hopping", machines=2, workers=2)

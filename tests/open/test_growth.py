@@ -1,5 +1,9 @@
-"""Adding hosts to a cluster over ssh."""
+"""Open bugs of clusters over ssh."""
 
+import json
+import shutil
+
+from bugs import TRIGGER
 from ssh_lab import SshLab
 
 
@@ -12,3 +16,14 @@ class GrowthTest(SshLab):
         self.hosts.write_text(three)
         self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
         self.assertEqual([each["name"] for each in self.status()["machines"]], ["alpha"], "they have joined")
+
+    def test_a_copy_of_an_earlier_launchers_folder_leaves_the_original_alone(self) -> None:
+        self.troth("up", *self.options, "--disk", self.scratch / "disk")
+        self.wait(job := self.submit())
+        copy = shutil.copytree(self.dir, self.scratch / "copy")
+        if TRIGGER:  # as 0.3.0 left it
+            settings = json.loads((copy / "hosts.json").read_text())
+            del settings["home"]
+            (copy / "hosts.json").write_text(json.dumps(settings))
+        self.attempt("delete", "--dir", copy, "--all")
+        self.assertTrue(self.job(job), "the original's job is deleted")

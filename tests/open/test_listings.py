@@ -1,4 +1,4 @@
-"""What `troth jobs` and `troth status` print."""
+"""What `troth jobs`, `status` and `why` print."""
 
 import subprocess
 
@@ -15,3 +15,9 @@ class ListingTest(BugTest):
         for command in ("jobs", "status"):
             printed = subprocess.check_output([BIN / "troth", command, "--dir", self.dir])
             self.assertNotIn("\ufffd", printed.decode(errors="replace"), "it is not UTF-8")
+
+    def test_why_names_the_task_that_holds_up_a_group(self) -> None:
+        self.up(2)
+        job = self.sweep(groups=2, marked=TRIGGER, gate_within=True)
+        self.await_steps(2)
+        self.assertRegex(self.troth("why", job), r"\bgate\b", "it does not look inside")
