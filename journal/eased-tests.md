@@ -27,8 +27,8 @@
 | tests/sim/check-plants | 32,000 seeds, and a seed that failed without a fault was only printed. | Restored to 2,000, and such a seed fails the check. The four faults that seeds find most rarely have named traps; one trap is new, and one has twice the seeds. |
 | tests/cluster/test_queue.py | It lost deleting by name on a full cluster. | Restored, beside `--all`. |
 | `ATaskIsRecordedForADroppedCutAfterTheNextIsArmed` | It wanted over 300 restores from 300 seeds, and came to ask for 400 from 500. | Restored, with [its margin](bugs/slow-simulated-agent.md). |
-| `lists` in tests/budget | Its values went from 200 to 300 bytes when holding back the smallest was undone. | The 200-byte form is in tests/open. The 300-byte form still fails at e7665cb. |
-| The open test of the dashboard's token | It demanded that an impostor is never sent the token. Its replacement demands that the token serves no other account. | Restored for the page, which [needed a fix](bugs/dashboard-port-taken.md). Open for a scraper, in tests/open/test_scraping.py. |
+| `lists` in tests/budget | Its values went from 200 to 300 bytes when holding back the smallest was undone. | Both forms now pass. The 300-byte form still fails at e7665cb. |
+| The open test of the dashboard's token | It demanded that an impostor is never sent the token. Its replacement demands that the token serves no other account. | Restored for the page, which [needed a fix](bugs/dashboard-port-taken.md). Restored for a scraper by [TLS](dashboard-tls.md). |
 | The test of a spin lock | When it left tests/open it lost its limit of 15 s, and its consumers' nap went from 20 to 5 ms. | Both are restored. |
 | tests/bem/solver_test.py | Residuals under 1e-14 count as 1e-14 when two are compared. | Kept. Only the tolerance of 1e-9 gets there, where the solver says 1e-15 and the reference, whose own rounding is larger, 3e-15. |
 

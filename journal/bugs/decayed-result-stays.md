@@ -1,6 +1,6 @@
 # A deleted job's damaged result stays on the disk
 
-Open, and shown by tests/open/test_upkeep.py. There was no attempt.
+Such a file is now set aside until it is deleted again, as tests/cluster/lives/test_set_aside.py shows.
 
 - **Found by** a model running random faults against a checker of histories.
 - **Showed as** a damaged file in `kept/` long after its job was deleted.

@@ -11,4 +11,4 @@
   A third write to the catalog would spare the refusal below, but needs a state between running and done that `cancel`, `forget` and `retire` all know.
 - **Cost.** One more call to each holder at a job's end, and two more syncs on one of them. If the coordinator or both holders fail between the write and those calls,
   the job is done while the folders still refuse its result. The next coordinator's check of the copies ends that.
-- **Left.** That coordinator shows the job as done before its check, so a stop in its first moments leaves the refusal. A model reviewing the fix found that, and tests/open/test_upkeep.py shows it.
+- **Mended later.** That coordinator shows the job as done before its check, so a stop in its first moments leaves the refusal. A model reviewing the fix found that. Its test is in tests/cluster/lives/test_set_aside.py.

@@ -16,5 +16,5 @@ The code is `experiments/home-follows-the-promise.patch`. On the simulator, with
 **Why it was not kept.** The last row follows the manual, and would stop working. No machine's room says which home is right, since all are empty when the promises are made.
 Nor can the move serve a coroutine whose history has the address already, or a setter that is stolen.
 
-**Open**, in `tests/open/test_pieces.py`. A value would have to stay at its setter when its home is full, while the home kept only a pointer.
+**Open**, in `tests/open/test_memory.py`. A value would have to stay at its setter when its home is full, while the home kept only a pointer.
 That changes the protocols for reading, freeing and saving values. Giving each promise the `place` of its setter avoids it.

@@ -1,5 +1,7 @@
 # A job under Slurm resumed from another job's checkpoint
 
+[Resuming by name](../resuming-by-name.md) has replaced the fingerprint and the watching of files below.
+
 - **Found by:** a model testing the operator's tools.
 - **How it showed:** A job of an array was done with its sibling's answer. A job with piped input took the checkpoint of one with
   none, and lost its own.
@@ -67,7 +69,7 @@
 - **Tried:** A model reviewing the fix found that a job which asked whether its log existed never resumed. When `run` ends in good order, a path that the job both looked at and changed is now noted as it was left.
   It also read a file unseen through `link` and `rename`, which are now watched.
   Troth's own OpenSSL looked at each node's `openssl.cnf`, whose time differs between nodes, so that is no longer noted.
-- **Left:** Code that enters the kernel by its own instruction (tests/open/test_resuming.py). Its two bytes occur by chance in every program, so a search cannot find it.
+- **Left:** Code that enters the kernel by its own instruction. Its two bytes occur by chance in every program, so a search cannot find it.
   Also a name of the allocation's that is built and then sought in `environ`, and a file that differs only on a later node.
 
 ## A job's own changes, and another's
@@ -83,7 +85,7 @@
 - **Cost:** Only with lasting checkpoints. A file that the job makes takes one more note, and each open to write takes two system calls more. If the job has asked about that path, an open and a close take about twenty, half of them in the shared folder.
   A job needs `--id` if it gives `stat` a folder that then changes, other than by files that the same process opens there. So it does if it gives `fstat` a file that is written anew for each run.
 - **Weighed:** To count every folder's time would stop any job that calls `create_directories` for a folder that it shares. To flush a stream before `fclose`, so as to see its last size, would hide a full disk from the program.
-- **Left**, in tests/open/test_resuming.py: the C library's own writes cannot be seen, so nothing tells the job's from another's while it has the file open. An orderly end takes them for the job's, since a kept log would otherwise never resume.
+- **Left:** the C library's own writes cannot be seen, so nothing tells the job's from another's while it has the file open. An orderly end takes them for the job's, since a kept log would otherwise never resume.
   After `SIGKILL` anyone may have written since, so the job needs `--id`.
 
 ## A race, small stacks and wrapped calls
@@ -100,4 +102,4 @@
 - **Cost:** A job under those sanitizers needs `--id` to resume.
 - **Weighed:** To hold the path before checking it would let two threads excuse each other, and miss a stranger's change. A lock would not serve signal handlers or other processes.
 - **Left:** The fix above made some ordinary jobs need `--id`, since they change a checked path in ways that Troth does not follow: `chmod`, `mmap`, `dup2`, `creat`, `mkstemps`, a write after a rename or after a child's `close`, or over 256 open files.
-  So do those that give `stat` a folder which then changes, as a hand-written `mkdir -p` does, and one that read an SQLite database. They start from their root, and `run` says why. One is in tests/open/test_resuming.py.
+  So do those that give `stat` a folder which then changes, as a hand-written `mkdir -p` does, and one that read an SQLite database. They start from their root, and `run` says why.

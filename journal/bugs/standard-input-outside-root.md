@@ -45,7 +45,7 @@ The fixes below have all been deleted, for the rule in [standard-input.md](../st
 - **Test:** tests/process/test_input.py, from `test_tasks_are_watched_beside_a_busy_thread`.
 - **Cost:** A virtual call and three loads for each use of `std::cin`, in a job that was sent an input. Suppose that `main` reads with `scanf` while it already has a thread, and a thread goes on with `scanf` from what was read ahead, on two machines, after tasks have begun.
   Nothing tells that from tasks that do so, and the job fails by name. The same holds for a thread that goes past `std::cin`'s tie. It has an open test.
-- **Still open**, in tests/open/test_process_habits.py, for tasks that use the C library's functions or replace the tie: the kernel's count does not say which file a thread has read, and nothing says which of two steps read from a buffer.
+- **Left** for tasks that use the C library's functions or replace the tie: the kernel's count does not say which file a thread has read, and nothing says which of two steps read from a buffer.
   So such a task is missed beside a thread that reads files, or during a step of the root, and such a coroutine can still fail.
 
 **Undone.** A thread of `main`'s that started a helper was for a time taken to have read anything, and so was any busy thread if only `std::cin`'s buffer had moved. That let two kinds of correct loader through.
