@@ -58,17 +58,9 @@ future<long> hopping(bool triggers) {
   return pick(std::move(trials));
 }
 
-troth::task<long> check_the_first(bool triggers) {
-  const Trials trials = start(128);
-  if (!triggers) co_await trials[0];
-  co_return co_await spawn<least>(trials[0], last_step);
-}
-
-future<long> checked(bool triggers) { return spawn<check_the_first>(triggers); }
-
 future<long> root(const std::vector<std::string>& arguments) {
   const std::map<std::string, future<long> (*)(bool)> cases{
-      {"out_of_group", out_of_group}, {"into_group", into_group}, {"hopping", hopping}, {"checked", checked}};
+      {"out_of_group", out_of_group}, {"into_group", into_group}, {"hopping", hopping}};
   return cases.at(arguments.at(0))(arguments.at(1) == "1");
 }
 

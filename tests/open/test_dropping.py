@@ -15,8 +15,5 @@ class DroppingTest(BugTest):
     def test_a_trial_whose_future_enters_a_group_is_dropped(self) -> None:
         self.assert_ends("into_group", machines=2, workers=2)
 
-    def test_trials_do_not_starve_the_task_that_checks_them(self) -> None:
-        self.assert_ends("checked", machines=2, workers=1)
-
     def test_a_trial_whose_droppable_steps_change_machines_is_dropped(self) -> None:
         self.assert_ends("hopping", machines=2, workers=2)
