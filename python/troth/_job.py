@@ -103,7 +103,9 @@ class Job(concurrent.futures.Future[Result]):
     def cancel(self) -> bool:
         """Ends the job, even if it is running. Returns False if it has ended in another way."""
         if not self.done():
-            self._change("cancel")
+            self._link.call("cancel", job=self._name)
+        while not self.done():
+            self._refresh()
         return self.cancelled()
 
     def hold(self) -> None:

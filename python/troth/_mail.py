@@ -45,7 +45,8 @@ class Emitted:
 
     def save(self, folder: str | os.PathLike[str]) -> Path:
         """Writes it to `folder`, as `troth result --out` does, and returns its path."""
-        self._link.call("save", job=self._job, letter=self._letter, out=str(Path(folder).absolute()))
+        is_taken = self._link.saved.setdefault((self._job, Path(folder).resolve() / self.name), self._letter) is None
+        self._link.call("save", job=self._job, letter=self._letter, out=str(Path(folder).absolute()), taken=is_taken)
         return Path(folder).absolute() / self.name
 
 

@@ -1,6 +1,7 @@
 """What a job that is done has left."""
 
 import base64
+import contextlib
 import os
 import shutil
 import tempfile
@@ -47,8 +48,17 @@ class Result:
 
     def save(self, folder: str | os.PathLike[str]) -> dict[str, Path]:
         """Writes the result's files to `folder`, and returns their paths by name. `Job.emitted` gives the others."""
-        answer = self._link.call("result", job=self._job, out=str(Path(folder).absolute()))
+        out = str(Path(folder).absolute())
+        answer = self._link.call("result", job=self._job, out=out)
         paths = [Path(os.fsdecode(bytes(path))) for path in answer]
+        displaced = []
+        for path in paths:
+            place = self._job, path.parent.resolve() / path.name
+            displaced.append(self._link.saved.get(place))
+            self._link.saved[place] = None
+        with contextlib.ExitStack() as each:  # is written again under a spare name, and raises
+            for letter in filter(None, displaced):
+                each.callback(self._link.call, "save", job=self._job, letter=letter, out=out, taken=True)
         return {path.name: path for path in paths}
 
     def names(self) -> list[str]:

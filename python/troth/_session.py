@@ -139,6 +139,8 @@ class Link:
 
     def __init__(self, command: str, folder: Path, connect: Sequence[str]) -> None:
         self.folder = folder
+        # What has been saved, by job and path: an emitted file's letter, or None for a file of the result.
+        self.saved: dict[tuple[str, Path], dict[str, Any] | None] = {}
         self._command = command
         self._connect = list(connect)
         self._pid = os.getpid()

@@ -38,8 +38,10 @@ void EmittedFiles::deliver(bool to_the_end) {
       if (earlier == written_.end() || earlier->second.letter.blob.hash != file.blob.hash) deliver_one(file);
       ++listed_;
     }
-    if (answer.at("count") < listed_) listed_ = 0;
-    if (answer["count"] == listed_ && (!to_the_end || keeper::has_ended(answer.at("state")))) return;
+    const bool has_gone_back = answer.at("count") < listed_;
+    if (has_gone_back) listed_ = 0;
+    const bool has_more = has_gone_back || (answer["count"] > listed_ && !answer["letters"].empty());
+    if (!has_more && (!to_the_end || keeper::has_ended(answer.at("state")))) return;
     heard = keeper::now();
   }
 }

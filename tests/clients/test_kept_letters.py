@@ -86,6 +86,25 @@ class ResumeTest(CourierCase):
         shutil.copy(COURIER.parent / "seed_2/libseed.so", library)
         self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
 
+    def test_a_resumed_run_that_fails_leaves_its_messages(self) -> None:
+        steps = ("x=first", "go", "x=second")
+        self.stop_after("x", self.begin(*steps)[0])
+        self.assertEqual(self.finish(*steps).returncode, 1)
+        again = self.execute(TROTH, "run", *SMALL, "--out", self.out, *RESUME, "--", COURIER, "script", *steps)
+        self.assertEqual(json.loads(again.stdout)["messages"], 1)
+
+    def test_the_result_counts_the_files_that_an_earlier_coordinator_left(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        run, job = self.begin("x=1", "y=2", "go")
+        eventually("both are written", (self.out / "y").exists)
+        for _ in range(2):
+            self.await_checkpoint(job)
+        self.kill_machines("m0")
+        eventually("it is back", lambda: self.attempt("jobs", "--dir", self.dir)[0] == 0)
+        self.tell_last(job, "go")
+        with open(json.loads(self.end_of(run).stdout)["result_copies"][0]["path"], "rb") as result:
+            self.assertEqual(json.loads(result.readline()).get("files_emitted"), 2)
+
     def test_the_work_stays_until_the_user_has_the_result(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         steps = ("x=1", "go", "r:2")

@@ -60,6 +60,15 @@ class ExactnessTest(ClientTest):
         self.assertEqual(raised.exception.result.read("x"), b"new")
         self.assertEqual([file.name for file in job.emitted()], ["e"])
 
+    def test_an_emitted_file_and_the_results_do_not_replace_each_other(self) -> None:
+        job = self.cluster().submit(COURIER, "script", "x=emitted", "x:result")
+        (emitted,) = job.emitted()
+        for folder, first, second in (("a", emitted, job.result()), ("b", job.result(), emitted)):
+            first.save(folder)
+            self.assertRaisesRegex(troth.Refused, "has the name of an emitted file", second.save, folder)
+            texts = {file.name: file.read_text() for file in pathlib.Path(folder).iterdir()}
+            self.assertEqual(texts, {"x": "result", "x.result": "emitted"})
+
     def test_files_obey_the_umask_as_it_is_when_they_are_saved(self) -> None:
         self.addCleanup(os.umask, os.umask(0o022))
         job = self.cluster().submit(COURIER, "script", "e=1", "x:2")

@@ -72,7 +72,8 @@ class ClientSession {
     if (type == "send") return send(options, request);
     if (type == "emitted") return list_emitted(options, request.at("which"));
     if (type == "read") return read_emitted(options, request.at("letter"));
-    if (type == "save") return save_emitted(options, request.at("letter"), request.at("out"));
+    if (type == "save")
+      return save_emitted(options, request.at("letter"), request.at("out"), request.value("taken", false));
     static const std::map<std::string, void (*)(const JobCommandOptions&)> commands{
         {"cancel", run_cancel}, {"hold", run_hold}, {"resume", run_resume}, {"delete", run_delete}};
     if (!commands.contains(type))
@@ -212,8 +213,11 @@ class ClientSession {
     return nullptr;
   }
 
-  Json save_emitted(const JobCommandOptions& options, const keeper::Letter& file, const std::string& out) {
+  Json save_emitted(const JobCommandOptions& options, const keeper::Letter& file, const std::string& out,
+                    bool is_taken_by_result) {
     EmittedFiles files(client(options), addressee(options), out);
+    if (keeper::Unpacked result{.files = {fs::path(out) / file.name}}; is_taken_by_result)
+      files.deliver_rest(result);
     files.write(file);
     if (!files.problem().empty()) throw std::runtime_error(files.problem());
     return nullptr;

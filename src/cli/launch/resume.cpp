@@ -255,6 +255,13 @@ LastingCheckpoints::~LastingCheckpoints() {
         return;
       }
     }
+    // The job may yet go on from the checkpoint that this run began with.
+    const auto can_be_resumed = [this](const fs::path& run) { return run != folder_ && has_checkpoint(run); };
+    if (ending_ == "failed" && has_letters(folder_) &&
+        std::ranges::any_of(keeper::read_folder(folder_.parent_path()), can_be_resumed)) {
+      std::ranges::for_each(stores_in(folder_), keeper::discard);
+      return;
+    }
     // Of a step's tasks, the first to get here does this.
     if ((ending_ == "done" || ending_ == "cancelled") && note_of(folder_)) {
       OtherRuns others = runs_beside(folder_);

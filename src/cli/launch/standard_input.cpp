@@ -84,8 +84,10 @@ void add_standard_input(Parcel& parcel) {
 }
 
 Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first) {
-  if (::isatty(STDIN_FILENO) != 0)
-    remark("troth: the program reads its standard input; end it with Ctrl-D\n");
+  if (standard_input_kind() == InputKind::open) {
+    remark("troth: the program reads its standard input; {}\n",
+           ::isatty(STDIN_FILENO) != 0 ? "end it with Ctrl-D" : "it starts again once that has ended");
+  }
   const Addressee earlier{first.at("id"), first.at("life")};
   parcel.submission.id = id_with_input(earlier.id);
   add_standard_input(parcel);

@@ -37,10 +37,13 @@ auto listing(const Json& request, LastingLetters& lasting) {
     // A job that has ended gives the user all that it has.
     const std::size_t ready =
         job.ended() ? letters.size() : lasting.count_ready(job.record(), is_emitted, letters);
-    const std::size_t count = ready < letters.size() ? seen + ready : mailbox.count(is_emitted);
+    const bool is_withholding = ready < letters.size();
     letters.resize(ready);
-    const Json answer{
-        {"letters", letters}, {"count", count}, {"state", job.state()}, {"error", job.record().error}};
+    const Json answer{{"letters", letters},
+                      {"withheld", is_withholding},
+                      {"count", mailbox.count(is_emitted)},
+                      {"state", job.state()},
+                      {"error", job.record().error}};
     return std::pair(answer, !letters.empty() || job.ended());
   };
 }
@@ -50,7 +53,8 @@ auto listing(const Json& request, LastingLetters& lasting) {
 void MailDesk::take(Job& job, const Json& request, Answer answer) {
   Asker asker{.job = job.record().submission.id,
               .life = job.record().life,
-              .until = request.value("at_once", false) ? Instant() : now() + longest_mail_wait,
+              .until = now() + longest_mail_wait,
+              .at_once = request.value("at_once", false),
               .answer = std::move(answer)};
   request.at("type") == "post" ? asker.look = posting(request, lasting_)
                                : asker.look = listing(request, lasting_);
@@ -63,7 +67,8 @@ bool MailDesk::serve(const Asker& asker) const {
   const auto found = jobs_.find(asker.job);
   if (found == jobs_.end() || found->second->record().life != asker.life) return true;
   auto [answer, is_news] = asker.look(*found->second);
-  if (!is_news && now() < asker.until) return false;
+  const bool may_wait = !asker.at_once || answer.value("withheld", false);
+  if (!is_news && may_wait && now() < asker.until) return false;
   if (!is_news && leadership_.is_ailing())
     answer.update({{"waiting", "the catalog does not answer"}, {"try_others", true}});
   asker.answer(std::move(answer));

@@ -21,6 +21,7 @@ class MailDesk {
     std::string job;
     std::string life;
     Instant until;
+    bool at_once = false;  // unless letters are withheld until they are lasting
     // Returns the answer, and whether it is news.
     std::function<std::pair<Json, bool>(Job&)> look;
     Answer answer;
