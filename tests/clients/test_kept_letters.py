@@ -105,6 +105,17 @@ class ResumeTest(CourierCase):
         with open(json.loads(self.end_of(run).stdout)["result_copies"][0]["path"], "rb") as result:
             self.assertEqual(json.loads(result.readline()).get("files_emitted"), 2)
 
+    def test_one_damaged_copy_of_the_checkpoint_costs_nothing(self) -> None:
+        steps = ("x=1", "go")
+        run, _ = self.start_run("--machines", 2, *RESUME, "--", COURIER, "script", *steps)
+        self.stop_after("x", run)
+        first, _ = sorted(self.scratch.glob("saved/*/*/troth-*"))
+        damaged = [file for file in first.glob("*/files/*") if file.stat().st_size > 0]
+        self.assertTrue(damaged)
+        for file in damaged:
+            file.write_bytes(bytes(file.stat().st_size))
+        self.assertGreater(json.loads(self.finish(*steps).stdout)["restored_tasks"], 0)
+
     def test_the_work_stays_until_the_user_has_the_result(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         steps = ("x=1", "go", "r:2")

@@ -72,10 +72,16 @@ std::optional<Found> newest_checkpoint(const std::vector<Holding>& holdings) {
   for (const auto& [checkpoint, resumption] : committed) {
     Found found{resumption};
     for (const Holding& each : holdings) {
-      const CheckpointStore store(each.store);
-      for (const SavedPart& part : store.parts_of(each.job, checkpoint))
-        found.parts.try_emplace(part.domain,
-                                Found::Held{part, store.files_of(each.job), each.store.parent_path()});
+      CheckpointStore store(each.store);
+      const fs::path files = store.files_of(each.job);
+      for (const SavedPart& part : store.parts_of(each.job, checkpoint)) {
+        const auto is_sound = [&](const auto& file) {
+          check_interrupt();
+          return fs::exists(files / file.first) && store.check(each.job, part, file.first);
+        };
+        if (!found.parts.contains(part.domain) && std::ranges::all_of(part.files, is_sound))
+          found.parts[part.domain] = {part, files, each.store.parent_path()};
+      }
     }
     if (found.parts.size() == checkpoint.parts) return found;
   }
