@@ -50,6 +50,7 @@ keeper::Caller Correspondent::new_caller() const {
 }
 
 Json Correspondent::ask(const std::string& type, const Addressee& job, Json request) {
+  if (check_) check_();
   request.update({{"job", job.id}, {"life", job.life}});
   return client_.poll(type, request);
 }
@@ -88,7 +89,7 @@ void Correspondent::post(const Addressee& job, bool is_emitted, std::span<const 
     for (std::size_t index = 0; const Outgoing& letter : letters)
       put_letter(receiver, job.id, named[index++].blob, line_of(letter), letter);
   };
-  Json request{{"emitted", is_emitted}, {"letters", named}, {"identity", identity}};
+  Json request{{"emitted", is_emitted}, {"letters", named}, {"identity", identity}, {"follows", job.follows}};
   for (Instant deadline = now() + patience;;) {
     const Json answer = ask("post", job, request);
     if (answer.contains("kept")) return;
@@ -134,7 +135,6 @@ void Correspondent::read(const Addressee& job, keeper::Letter file,
       throw NoAnswer("no machine that is up has a sound copy of " +
                      launch::describe_letter(is_emitted, file.name));
     }
-    if (check_) check_();
     if (is_fresh) std::this_thread::sleep_for(100ms);
     const Json listed = look(job, {{"name", file.name}, {"emitted", is_emitted}}).at("letters");
     if (!listed.empty()) file = listed.front();

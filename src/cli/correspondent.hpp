@@ -13,6 +13,7 @@ inline constexpr Duration usual_holder_patience = std::chrono::seconds(60);
 struct Addressee {
   std::string id;
   std::string life;
+  std::string follows{};  // if given, it takes letters only as the second start of the job with that life
 };
 
 // A letter on its way to a job. `read` gives its bytes, the same at every call.
@@ -24,7 +25,9 @@ struct Outgoing {
 // It keeps its connections to the machines that hold the files, and waits through a change of coordinator.
 class Correspondent {
  public:
-  explicit Correspondent(Client& client) : client_(client) {}
+  // `check` is called before each request, and may throw.
+  explicit Correspondent(Client& client, std::function<void()> check = {})
+      : client_(client), check_(std::move(check)) {}
 
   // Returns once the message is durable. It gives up after `patience` in which nothing could be copied.
   void send(const Addressee& job, const std::string& name, std::string_view bytes, Duration patience);
@@ -38,7 +41,7 @@ class Correspondent {
   // vain.
   void read(const Addressee& job, keeper::Letter file, const std::function<keeper::Sink()>& begin,
             bool is_emitted = true);
-  // From now on read() waits so long, and calls `check` meanwhile, which may throw.
+  // From now on read() waits so long, and `check` replaces the earlier one.
   void await_holders(Duration patience, std::function<void()> check) {
     holder_patience_ = patience;
     check_ = std::move(check);

@@ -144,12 +144,18 @@ bool is_lost(Client& client, const Json& holder) {
 }
 
 // The job is held until it has them all, so that no task gives one of their names other bytes.
-void begin_with_letters(Client& client, const Parcel& parcel, const Addressee& job, Duration patience) {
-  Correspondent mail(client);
+void begin_with_letters(Client& client, const Parcel& parcel, const Addressee& job, Duration patience,
+                        const std::function<void()>& check) {
+  Correspondent mail(client, check);
   const std::string identity = parcel.resumption.value_or(keeper::Resumption{}).identity;
   for (const auto& [is_emitted, letters] : parcel.letters)
     mail.post(job, is_emitted, letters, patience, identity);
-  client.call("resume", {{"job", job.id}, {"life", job.life}}, patience);
+  for (const Instant deadline = now() + patience;;) {
+    if (check) check();
+    const Json answer = client.poll("resume", {{"job", job.id}, {"life", job.life}});
+    if (!answer.contains("again")) return;
+    if (now() > deadline) throw NoAnswer(answer["again"].get<std::string>());
+  }
 }
 
 // Without the result's files, which may be terabytes.
@@ -352,7 +358,7 @@ void submit(Client& client, Parcel parcel, Duration patience, const std::functio
       }
     } else if (answer.value("state", "submitting") != "submitting") {
       if (!parcel.letters.empty())
-        begin_with_letters(client, parcel, {submission.id, answer.at("life")}, patience);
+        begin_with_letters(client, parcel, {submission.id, answer.at("life")}, patience, check);
       return keep_receipt(client.dir(), submission.id, answer.value("life", ""));
     }
     const std::string reason = answer.value("again", answer.value("waiting", ""));

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -137,6 +138,28 @@ class RunTest(CourierCase):
         eventually("it starts again", (self.dir / f"receipts/{job}-input.life").exists)
         self.tell_last(job, "b", ">")
         self.assert_gives("<input>", self.end_of(run))
+
+    def test_no_other_job_is_taken_for_that_second_start(self) -> None:
+        self.up()
+        self.execute(TROTH, "submit", "--dir", self.dir, "--id", "mesh", COURIER, "plain", input="1")
+        self.wait("mesh", "failed")
+        self.script("a", options=("--id", "mesh-input"))
+        self.assert_refused("has ended", "send", "--dir", self.dir, "mesh", "a", os.devnull)
+
+    def test_a_keeper_that_is_killed_between_the_starts_comes_back(self) -> None:
+        command = list(map(str, (TROTH, "run", "--dir", self.dir, *SMALL, COURIER, "ask")))
+        run = subprocess.Popen(command, env=self.environment, cwd=self.out, text=True,
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        assert run.stdin and run.stderr
+        job = eventually("it is submitted", lambda: next(self.dir.glob("receipts/*.life"))).stem
+        self.tell(job, "a", "<")
+        next(line for line in run.stderr if "it starts again" in line)
+        self.kill_machines("m0")
+        run.stdin.close()
+        run.stdin = None
+        eventually("it starts again", (self.dir / f"receipts/{job}-input.life").exists)
+        self.tell_last(job, "b", ">")
+        self.assert_gives("<>", self.end_of(run))
 
     def test_a_file_that_cannot_be_written_costs_only_itself(self) -> None:
         (self.out / "b/in-the-way").mkdir(parents=True)

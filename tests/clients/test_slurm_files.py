@@ -40,6 +40,8 @@ class StepTest(SlurmTest):
         self.ada("echo mine >x")
         step = self.ada(f"{SRUN} --nodes=2 {RUN} --stdin ./courier script x:new <x")
         self.assertEqual((step.returncode, (self.home / "x").read_text()), (1, "mine\n"), step.stderr)
+        step = self.ada(f"cp x old; sbatch -W -N2 --wrap '{SRUN} {RUN} --stdin ./courier script x:new <old'")
+        self.assertEqual((step.returncode, (self.home / "x").read_text()), (0, "new"))
 
     def test_a_pipe_that_never_ends_holds_up_no_job_that_leaves_it_alone(self) -> None:
         step = self.ada(f"mkfifo pipe; exec 3<>pipe; echo >&3; {SRUN} --nodes=2 {RUN} ./courier script x:1 <&3")

@@ -154,13 +154,15 @@ void run_send(const JobCommandOptions& options) {
     return client.call("wait", first_inquiry(client, name), time_to_accept(options));
   };
   Json job = inquire(options.job);
+  std::string follows;
   try {
     // `troth run` goes on with such a job under another id.
-    if (lacked_standard_input(job)) job = inquire(id_with_input(job.at("id")));
+    if (lacked_standard_input(job))
+      follows = std::exchange(job, inquire(id_with_input(job.at("id")))).at("life");
   } catch (const keeper::Refusal&) {
     client.try_another();
   }
-  Correspondent(client).send({job.at("id"), job.value("life", "")}, options.message, bytes,
+  Correspondent(client).send({job.at("id"), job.value("life", ""), follows}, options.message, bytes,
                              time_to_accept(options));
 }
 

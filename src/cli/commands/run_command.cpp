@@ -122,6 +122,13 @@ class OwnCluster {
 
   [[nodiscard]] const fs::path& dir() const { return lease_.dir(); }
 
+  // To be called during any wait for that job. It starts keepers again, and gives up lost hosts.
+  [[nodiscard]] std::function<void()> watch(const std::string& id) {
+    return [this, losses = std::make_shared<LossWatch>(dir(), is_temporary_, id)] {
+      losses->look(lost_machines());
+    };
+  }
+
   // Returns the ended job.
   Json run(Client& client, Parcel& parcel, const fs::path& job_folder, EmittedFiles& emitted) {
     const std::string id = parcel.submission.id;
@@ -133,8 +140,7 @@ class OwnCluster {
         if (is_emitted) emitted.note_inherited(letter.name);
       }
     }
-    LossWatch losses(dir(), is_temporary_, id);
-    const auto check = [&] { losses.look(lost_machines()); };
+    const std::function<void()> check = watch(id);
     submit(client, parcel, std::chrono::minutes(1), check);
     try {
       Json job =
@@ -217,7 +223,7 @@ int run(RunOptions& options) {
     const Json job = cluster.run(client, parcel, job_folder, emitted);
     // As in a direct run, a pipe or terminal is read only for a program that wants it.
     if (parcel.submission.lacks_standard_input && lacked_standard_input(job)) {
-      parcel = wrap_with_input(std::move(parcel), client, job);
+      parcel = wrap_with_input(std::move(parcel), client, job, cluster.watch(job.at("id")));
       continue;
     }
     const Handover handover = report(options, client, job, job_folder, emitted);

@@ -9,6 +9,7 @@
 #include "control/job_environment.hpp"
 #include "control/plain_dial.hpp"
 #include "control/process.hpp"
+#include "folder/job_inputs.hpp"
 
 namespace troth::cli {
 
@@ -82,6 +83,20 @@ Names allocated_nodes() {
   for (const std::string& ranges : list)
     std::ranges::copy(ask_slurm({"scontrol", "show", "hostnames", ranges}), std::back_inserter(nodes));
   return nodes;
+}
+
+std::optional<fs::path> input_of_srun(const keeper::Blob& contents) {
+  const std::string own = fmt::format("{0}SLURM_JOB_ID={1}{0}", '\0', slurm_variable("SLURM_JOB_ID"));
+  std::set<fs::path> files;
+  for (const fs::path& process : keeper::list_folder("/proc")) {
+    if (keeper::read_text(process / "comm") != "srun\n" ||
+        ('\0' + keeper::read_text(process / "environ").value_or("")).find(own) == std::string::npos)
+      continue;
+    std::error_code gone;
+    const fs::path file = fs::canonical(process / "fd/0", gone);
+    if (fs::is_regular_file(file, gone) && keeper::has_content(file, contents)) files.insert(file);
+  }
+  return files.size() == 1 ? std::optional(*files.begin()) : std::nullopt;
 }
 
 void end_allocation_if_script_died(const SlurmNode& missing, const std::string& own_node) {

@@ -16,6 +16,9 @@ Names ask_slurm(Names command);
 // The nodes that the allocation still has, or none if Slurm does not say.
 [[nodiscard]] Names allocated_nodes();
 
+// The file with those contents that an srun of this allocation reads on this node, if there is exactly one.
+[[nodiscard]] std::optional<fs::path> input_of_srun(const keeper::Blob& contents);
+
 struct SlurmNode {
   std::string name;
   std::string address;  // where its keeper listened

@@ -77,13 +77,15 @@ void add_standard_input(Parcel& parcel) {
   parcel.files[copy.blob().hash] = copy.path();
   parcel.submission.inputs[launch::standard_input] = copy.blob();
   parcel.submission.lacks_standard_input = false;
-  // srun makes a pipe of a file, which can then be known only by its bytes, as one that has moved is.
+  // srun makes a pipe of a file, and if that is out of sight it is known only by its bytes, as one that has
+  // moved is.
   if (!slurm_variable("SLURM_STEP_ID").empty() &&
       keeper::origin_of(parcel.submission, launch::standard_input).empty())
-    keeper::note_origin(parcel.submission, launch::standard_input, "/dev/null");
+    keeper::note_origin(parcel.submission, launch::standard_input,
+                        input_of_srun(copy.blob()).value_or("/dev/null"));
 }
 
-Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first) {
+Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first, const std::function<void()>& check) {
   if (standard_input_kind() == InputKind::open) {
     remark("troth: the program reads its standard input; {}\n",
            ::isatty(STDIN_FILENO) != 0 ? "end it with Ctrl-D" : "it starts again once that has ended");
@@ -92,7 +94,7 @@ Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first) {
   parcel.submission.id = id_with_input(earlier.id);
   add_standard_input(parcel);
   // It emits its files again.
-  Correspondent mail(client);
+  Correspondent mail(client, check);
   while (parcel.letters.size() < first.at("messages")) {
     const Json listed = mail.look(earlier, {{"emitted", false}, {"after", parcel.letters.size()}});
     for (const keeper::Letter& message : listed.at("letters").get<std::vector<keeper::Letter>>()) {

@@ -31,6 +31,7 @@ void add_standard_input(Parcel& parcel);
 }
 
 // Reads the standard input to its end, and wraps that job, with the messages of the `first`, which has ended.
-[[nodiscard]] Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first);
+[[nodiscard]] Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first,
+                                     const std::function<void()>& check = {});
 
 }  // namespace troth::cli

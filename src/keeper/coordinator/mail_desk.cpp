@@ -51,6 +51,9 @@ auto listing(const Json& request, LastingLetters& lasting) {
 }  // namespace
 
 void MailDesk::take(Job& job, const Json& request, Answer answer) {
+  if (const std::string follows = request.value("follows", "");
+      !follows.empty() && follows != job.record().submission.origins.value("follows", ""))
+    return answer({{"objection", "the job has ended"}});
   Asker asker{.job = job.record().submission.id,
               .life = job.record().life,
               .until = now() + longest_mail_wait,
