@@ -8,6 +8,7 @@ import select
 import shutil
 import socket
 import subprocess
+import time
 import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -43,6 +44,7 @@ class Session:
         self._surroundings = surroundings()
         self._umask = umask()
         self._command = command
+        self._owes_reply = False  # to a request whose caller has stopped waiting
         self._socket, other_end = socket.socketpair()
         with other_end:
             # The application may have set a default timeout.
@@ -60,15 +62,21 @@ class Session:
             line = json.dumps(request, ensure_ascii=False).encode() + b"\n"
         except UnicodeEncodeError:
             raise UsageError("arguments, variables and file names must be UTF-8") from None
+        deadline = None if seconds is None else time.monotonic() + seconds
         try:
+            if self._owes_reply:
+                self._await_reply(deadline)
+                self._read_reply()
             # A session that refuses an attachment says why, and ends without reading it.
             with contextlib.suppress(ConnectionError):
                 self._socket.sendall(line, socket.MSG_NOSIGNAL)
                 self._socket.sendall(attachment or b"", socket.MSG_NOSIGNAL)
-            self._await_reply(seconds)
+            self._await_reply(deadline)
             reply = self._read_reply()
         except ConnectionError:
             reply = None
+        except concurrent.futures.TimeoutError:
+            raise  # It goes on looking for the cluster, so that the next call need not begin again.
         except BaseException:
             # Its late reply would be taken for that of the next request.
             self.interrupt()
@@ -80,10 +88,11 @@ class Session:
             raise CAUSES[reply["cause"]](reply["error"])
         return reply["answer"]
 
-    def _await_reply(self, seconds: float | None) -> None:
+    def _await_reply(self, deadline: float | None) -> None:
         watch = select.poll()
         watch.register(self._socket, select.POLLIN)
-        if seconds is not None and not watch.poll(1000 * seconds):
+        self._owes_reply = deadline is not None and not watch.poll(1000 * max(deadline - time.monotonic(), 0))
+        if self._owes_reply:
             raise concurrent.futures.TimeoutError("the cluster has not answered in time")
 
     def _read_reply(self) -> dict[str, Any] | None:
@@ -108,6 +117,8 @@ class Session:
         self._hang_up()
 
     def close(self) -> None:
+        if self._owes_reply:
+            self._process.terminate()
         self._hang_up()
         self._replies.close()
         self._socket.close()
@@ -158,20 +169,23 @@ class Link:
         self._require_open(kind)
         session = self._take_session(kind)
         self._busy[session] = kind
-        answered = False
+        is_sound = False
         try:
             self._require_open(kind)
             request = {"type": kind, "dir": str(self.folder), "connect": self._connect, **fields}
             answer = session.call(request, attachment, seconds)
-            answered = True
+            is_sound = True
             return answer
+        except concurrent.futures.TimeoutError:
+            is_sound = True
+            raise
         except Error:
             self._require_open(kind)
             raise
         finally:
             del self._busy[session]
             # After a failure its connection may be in the middle of a transfer.
-            if answered and not self._closed:
+            if is_sound and not self._closed:
                 self._idle.append(session)
             else:
                 session.close()

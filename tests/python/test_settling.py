@@ -78,6 +78,9 @@ class SettlingTest(ClientTest):
         self.addCleanup(os.kill, keeper, signal.SIGCONT)
         os.kill(keeper, signal.SIGSTOP)
         self.assertRaisesRegex(futures.TimeoutError, "has not answered", job.read, "x", timeout=0.1)
+        os.kill(keeper, signal.SIGCONT)
+        job.send("go", b"in step")
+        self.assertEqual(job.result().text, "in step")
 
     def test_every_job_of_a_map_gets_inputs_that_can_be_listed_only_once(self) -> None:
         pathlib.Path("a.csv").write_text("1")

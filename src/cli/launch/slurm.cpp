@@ -149,11 +149,12 @@ class Task {
 
   // Reading and uploading may take any time. Returns false if the first task has died without posting the
   // note.
-  [[nodiscard]] bool await_first(const std::string& note) {
-    for (Instant next_look = now(); !meeting_.has(note); meeting_.pause()) {
-      if (step_.task >= watchers || now() < next_look) continue;
+  [[nodiscard]] bool await_first(const std::string& note, const Json& stale = {}) {
+    const auto has_come = [&] { return meeting_.read(note).value_or(stale) != stale; };
+    for (Instant next_look = now(); !has_come(); meeting_.pause()) {
+      if ((step_.task >= watchers && stale.is_null()) || now() < next_look) continue;
       next_look = now() + stall_check_interval;
-      if (is_lost(0, allocated_nodes())) return meeting_.has(note);
+      if (is_lost(0, allocated_nodes())) return has_come();
     }
     return true;
   }
@@ -307,6 +308,9 @@ class Task {
       parcel_ = wrap_with_input(*parcel_, client, job);
       hand_in(client);
       job = await(parcel_->submission.id);
+    } else if (lacked_standard_input(job) && await_first("job", job.at("id"))) {
+      await_turn(client);
+      job = await(meeting_.await("job", Instant::max()));
     }
     if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.

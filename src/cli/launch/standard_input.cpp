@@ -92,6 +92,7 @@ Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first, const s
   }
   const Addressee earlier{first.at("id"), first.at("life")};
   parcel.submission.id = id_with_input(earlier.id);
+  parcel.submission.origins["follows"] = earlier.life;
   add_standard_input(parcel);
   // It emits its files again.
   Correspondent mail(client, check);
