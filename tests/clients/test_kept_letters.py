@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -86,6 +87,36 @@ class ResumeTest(CourierCase):
         shutil.copy(COURIER.parent / "seed_2/libseed.so", library)
         self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
 
+    def test_a_resumed_run_that_fails_leaves_its_messages(self) -> None:
+        steps = ("x=first", "go", "x=second")
+        self.stop_after("x", self.begin(*steps)[0])
+        self.assertEqual(self.finish(*steps).returncode, 1)
+        again = self.execute(TROTH, "run", *SMALL, "--out", self.out, *RESUME, "--", COURIER, "script", *steps)
+        self.assertEqual(json.loads(again.stdout)["messages"], 1)
+
+    def test_the_result_counts_the_files_that_an_earlier_coordinator_left(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        run, job = self.begin("x=1", "y=2", "go")
+        eventually("both are written", (self.out / "y").exists)
+        for _ in range(2):
+            self.await_checkpoint(job)
+        self.kill_machines("m0")
+        eventually("it is back", lambda: self.attempt("jobs", "--dir", self.dir)[0] == 0)
+        self.tell_last(job, "go")
+        with open(json.loads(self.end_of(run).stdout)["result_copies"][0]["path"], "rb") as result:
+            self.assertEqual(json.loads(result.readline()).get("files_emitted"), 2)
+
+    def test_one_damaged_copy_of_the_checkpoint_costs_nothing(self) -> None:
+        steps = ("x=1", "go")
+        run, _ = self.start_run("--machines", 2, *RESUME, "--", COURIER, "script", *steps)
+        self.stop_after("x", run)
+        first, _ = sorted(self.scratch.glob("saved/*/*/troth-*"))
+        damaged = [file for file in first.glob("*/files/*") if file.stat().st_size > 0]
+        self.assertTrue(damaged)
+        for file in damaged:
+            file.write_bytes(bytes(file.stat().st_size))
+        self.assertGreater(json.loads(self.finish(*steps).stdout)["restored_tasks"], 0)
+
     def test_the_work_stays_until_the_user_has_the_result(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         steps = ("x=1", "go", "r:2")
@@ -107,6 +138,28 @@ class RunTest(CourierCase):
         eventually("it starts again", (self.dir / f"receipts/{job}-input.life").exists)
         self.tell_last(job, "b", ">")
         self.assert_gives("<input>", self.end_of(run))
+
+    def test_no_other_job_is_taken_for_that_second_start(self) -> None:
+        self.up()
+        self.execute(TROTH, "submit", "--dir", self.dir, "--id", "mesh", COURIER, "plain", input="1")
+        self.wait("mesh", "failed")
+        self.script("a", options=("--id", "mesh-input"))
+        self.assert_refused("has ended", "send", "--dir", self.dir, "mesh", "a", os.devnull)
+
+    def test_a_keeper_that_is_killed_between_the_starts_comes_back(self) -> None:
+        command = list(map(str, (TROTH, "run", "--dir", self.dir, *SMALL, COURIER, "ask")))
+        run = subprocess.Popen(command, env=self.environment, cwd=self.out, text=True,
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        assert run.stdin and run.stderr
+        job = eventually("it is submitted", lambda: next(self.dir.glob("receipts/*.life"))).stem
+        self.tell(job, "a", "<")
+        next(line for line in run.stderr if "it starts again" in line)
+        self.kill_machines("m0")
+        run.stdin.close()
+        run.stdin = None
+        eventually("it starts again", (self.dir / f"receipts/{job}-input.life").exists)
+        self.tell_last(job, "b", ">")
+        self.assert_gives("<>", self.end_of(run))
 
     def test_a_file_that_cannot_be_written_costs_only_itself(self) -> None:
         (self.out / "b/in-the-way").mkdir(parents=True)

@@ -72,10 +72,16 @@ std::optional<Found> newest_checkpoint(const std::vector<Holding>& holdings) {
   for (const auto& [checkpoint, resumption] : committed) {
     Found found{resumption};
     for (const Holding& each : holdings) {
-      const CheckpointStore store(each.store);
-      for (const SavedPart& part : store.parts_of(each.job, checkpoint))
-        found.parts.try_emplace(part.domain,
-                                Found::Held{part, store.files_of(each.job), each.store.parent_path()});
+      CheckpointStore store(each.store);
+      const fs::path files = store.files_of(each.job);
+      for (const SavedPart& part : store.parts_of(each.job, checkpoint)) {
+        const auto is_sound = [&](const auto& file) {
+          check_interrupt();
+          return fs::exists(files / file.first) && store.check(each.job, part, file.first);
+        };
+        if (!found.parts.contains(part.domain) && std::ranges::all_of(part.files, is_sound))
+          found.parts[part.domain] = {part, files, each.store.parent_path()};
+      }
     }
     if (found.parts.size() == checkpoint.parts) return found;
   }
@@ -254,6 +260,13 @@ LastingCheckpoints::~LastingCheckpoints() {
         remark("troth: the same command will resume from the checkpoint in {}\n", folder_.string());
         return;
       }
+    }
+    // The job may yet go on from the checkpoint that this run began with.
+    const auto can_be_resumed = [this](const fs::path& run) { return run != folder_ && has_checkpoint(run); };
+    if (ending_ == "failed" && has_letters(folder_) &&
+        std::ranges::any_of(keeper::read_folder(folder_.parent_path()), can_be_resumed)) {
+      std::ranges::for_each(stores_in(folder_), keeper::discard);
+      return;
     }
     // Of a step's tasks, the first to get here does this.
     if ((ending_ == "done" || ending_ == "cancelled") && note_of(folder_)) {
