@@ -15,15 +15,24 @@ namespace {
 
 using Layout = std::array<std::size_t, 3>;
 
-// One axis among the words of a title, as in "North Ridge survey", makes no header.
+// Beside one axis, any unknown words may name the others. So they make a header unless they are known for a
+// title, as "North Ridge survey" is, or for a remark that is wholly understood, as "Depth in metres" is.
 bool names_axes(const std::vector<std::string>& names) {
+  constexpr std::string_view title_words =
+      " survey cruise sea ocean atlantic pacific bank basin bay beach canyon cape channel coast fjord gulf "
+      "harbor harbour inlet island lake reef ridge river shelf shoal sound strait trench ";
   const auto axes =
       std::ranges::count_if(names, [](const std::string& name) { return meaning_of(name).axes.size() == 1; });
-  const auto is_prose = [](const std::string& name) {
-    return name.ends_with(':') ||
-           is_among(" north east long seafloor seabed bathymetry soundings in i en ", lower_case(name));
-  };
-  return axes > 1 || (axes == 1 && std::ranges::none_of(names, is_prose));
+  if (axes != 1) return axes > 1;
+  bool is_remark = false;
+  std::string rest;
+  for (const std::string& name : names) {
+    if (is_among(title_words, lower_case(name))) return false;
+    const bool joins = is_among(" in i en ", name);
+    is_remark = is_remark || joins || name.ends_with(':');
+    if (!joins) rest += name + ' ';
+  }
+  return !is_remark || !meaning_of(rest).unknown.empty();
 }
 
 // Names such as V1, V2, V3 or field_1, field_2, field_3 say nothing.
@@ -176,11 +185,14 @@ class RemarkColumns {
   RemarkColumns(const Table& table, const Layout& layout) : first_line_(table.line()) {
     for (std::size_t column = 0; column < table.columns(); ++column) {
       if (std::ranges::count(layout, column) != 0) continue;
-      if (!table.names().empty() && names_a_setting(table.names()[column])) {
+      const std::string name = table.names().empty() ? "" : table.names()[column];
+      const std::string_view value = table.field(column);
+      if (names_a_setting(name)) {
         seen_[column];
-        if (table.dialect().real(table.field(column))) constant_[column] = table.field(column);
-      } else if (is_a_setting(table.field(column))) {
-        constant_[column] = table.field(column);
+        const auto number = table.dialect().real(value);
+        if (number && !is_scale_of_a_chart(name, *number)) constant_[column] = value;
+      } else if (is_a_setting(value) && !holds_proper_names(name)) {
+        constant_[column] = value;
       }
     }
   }
@@ -202,6 +214,16 @@ class RemarkColumns {
   }
 
  private:
+  // As 25000 is. A power of ten may be a factor.
+  static bool is_scale_of_a_chart(const std::string& name, double number) {
+    return lower_case(name) == "scale" && number > 1000 && std::fmod(number, 500) == 0 &&
+           !is_power_of_ten(number);
+  }
+
+  static bool holds_proper_names(const std::string& name) {
+    return is_among(" vessel ship boat site station survey project operator ", lower_case(name));
+  }
+
   // Two capitals, as in "FM" and "CM", are more often initials.
   static bool is_a_setting(std::string_view value) {
     const std::string word = lower_case(value);

@@ -40,7 +40,9 @@ constexpr std::string_view other_unit_words =
     "micrometres micrometer micrometers um \xC2\xB5m hectometres hectometers decametres decameters radians "
     "arcsec arcseconds arcmin arcminutes gon faden fuss fu\xC3\x9F pieds pies brasses brazas vadem favner "
     "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing twt "
-    "twtt ";
+    "twtt fot fod voet favn famn famnar ";
+// These count only as the unit of an axis, since a title may tell of the weather.
+constexpr std::string_view pressure_words = " pascals kpa hpa dbar decibar decibars psi ";
 constexpr std::string_view no_data_words =
     " nodata missing fill fillvalue null void blank blanked dummy invalid nan land flag flagged unknown bad "
     "undefined empty mask masked none nil absent sentinel ";
@@ -51,15 +53,16 @@ struct UnitWords {
   double metres;
 };
 constexpr std::array<UnitWords, 10> unit_words{
-    {{" m metre metres meter meters metern mètre mètres metros metri mtr mtrs м метрах ", "metres", 1},
+    {{" m metre metres meter meters metern mètre mètres metros metri mtr mtrs м метрах 米 メートル ",
+      "metres", 1},
      {" km kms kilometre kilometres kilometer kilometers ", "km", 1000},
      {" dm decimetre decimetres decimeter decimeters ", "dm", 0.1},
      {" cm centimetre centimetres centimeter centimeters ", "cm", 0.01},
      {" mm millimetre millimetres millimeter millimeters ", "mm", 0.001},
-     {" ft feet foot ift ", "feet", 0.3048},
+     {" ft feet foot ift 英尺 フィート ", "feet", 0.3048},
      {" ftus usft sft usfeet ", "us-feet", 1200.0 / 3937},
      {" yd yds yard yards ", "yards", 0.9144},
-     {" fm fms ftm fath fathom fathoms ", "fathoms", 1.8288},
+     {" fm fms ftm fth fths fath faths fathom fathoms ", "fathoms", 1.8288},
      {" deg degree degrees dd ", "degrees", 0}}};
 
 template <class T>
@@ -106,6 +109,9 @@ std::vector<std::string> phrases_of(std::string_view text) {
            {" no sounding ", " nodata "},
            {" no value ", " nodata "},
            {" no echo ", " nodata "},
+           {" k pa ", " kpa "},
+           {" h pa ", " hpa "},
+           {" d bar ", " dbar "},
            {" neg ", " negative "},
            {" zpositive ", " z positive "},
            {" zdown ", " z down "},
@@ -216,7 +222,12 @@ std::vector<std::string> words_of(std::string_view text) {
   enum class Kind : std::uint8_t { gap, digit, small, capital };
   std::vector<std::string> words;
   Kind last = Kind::gap;
-  for (const char c : text) {
+  std::string plain(text);
+  for (const std::string_view wide_mark : {"：", "（", "）", "，"}) {
+    for (std::size_t at = 0; (at = plain.find(wide_mark, at)) != std::string::npos;)
+      plain.replace(at, wide_mark.size(), wide_mark.size(), ' ');
+  }
+  for (const char c : plain) {
     Kind kind = static_cast<unsigned char>(c) >= 0x80 || (c >= 'a' && c <= 'z') ? Kind::small : Kind::gap;
     if (c >= 'A' && c <= 'Z') kind = Kind::capital;
     if (c >= '0' && c <= '9') kind = Kind::digit;
@@ -265,7 +276,8 @@ Meaning meaning_of(std::string_view text) {
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
     meaning.says_plan = meaning.says_plan || is_among(plan_words, word) || axis < axis_words.begin() + 2;
-    meaning.says_other_unit = meaning.says_other_unit || is_among(other_unit_words, word);
+    meaning.says_other_unit = meaning.says_other_unit || is_among(other_unit_words, word) ||
+                              (declares && is_among(pressure_words, word));
     meaning.says_no_data =
         meaning.says_no_data || is_among(no_data_words, word) || (previous == "no" && !parse_number(word));
     after_quantity_in = declares && word == "in";

@@ -34,7 +34,8 @@ constexpr std::string_view plain_words =
     "fixed full gnss "
     "gps here is laser last lat lidar list map max metric min mixed new no none north old only part radar "
     "rtk sample "
-    "second si sonar south sparse subset tab table test text tide total true txt unknown usbl west yes ";
+    "second si sonar south sparse subset tab table test text tide total true txt unknown usbl west yes "
+    "bedrock clean double grd ice int model points pts smooth ";
 constexpr std::string_view plain_endings =
     "ed ing al ary ate ute ic ive ion ble beam shore ward wards ly oid";
 
@@ -76,9 +77,15 @@ bool starts_as(std::string_view stems, const std::string& word) {
   return any_word_of(stems, [&](std::string_view stem) { return word.starts_with(stem); });
 }
 
+// As "Höhenbezug" and "Koordinatsystem" do.
+bool names_a_datum(const std::string& word) {
+  return any_word_of("refer bezug system stelsel datum",
+                     [&](std::string_view part) { return word.find(part) != std::string::npos; });
+}
+
 bool is_quantity(const std::string& word) {
   return (kind_of(word) == Word::quantity && !is_among(" all east north long band ", word)) ||
-         is_among(other_quantities, word) || starts_as(foreign_quantities, word);
+         is_among(other_quantities, word) || (starts_as(foreign_quantities, word) && !names_a_datum(word));
 }
 
 bool is_unknown(const Token& token) {
@@ -89,10 +96,10 @@ bool is_unknown(const Token& token) {
          });
 }
 
-// With an axis joined to it, as in "ZUNITS", too.
+// With an axis joined to it, as in "ZUNITS", too. A "mapunit" is a kind of rock.
 bool says_unit(const std::string& word) {
   static const std::regex pattern(
-      "(?:[xyzvh]{1,3}|vert|horiz|depth|elev|height|map|linear|length)?(?:units?|uom)");
+      "(?:[xyzvh]{1,3}|vert|horiz|depth|elev|height|linear|length)?(?:units?|uom)|mapunits");
   return std::regex_match(word, pattern) || starts_as(foreign_units, word);
 }
 
@@ -138,7 +145,28 @@ bool holds_unknown_unit(const Token& quantity, std::span<const Token> rest) {
 
 bool is_near(double number, double other) { return std::abs(number / other - 1) < 1e-4; }
 
-bool is_power_of_ten(double number) { return is_near(number, std::pow(10, std::round(std::log10(number)))); }
+// As "Depth in m*100" and "Depth: [0.01 m]" do. "Grid 10 m x 10" and "Depth accuracy: 0.1 m" give lengths.
+bool scales_a_unit(const std::string& line) {
+  static const std::regex factor_last(
+      R"((?:^|[^0-9 ]) *\b([a-z]+) ?(?:[*/x]|×) ?(?:10+|0[.,]0*1|1e-?[0-9])(?![0-9]|[.,][0-9]| ?m\b))",
+      std::regex::icase);
+  static const std::regex factor_first(
+      R"(\b(?:0[.,]0*1|1/10+|1e-?[0-9]|10\^-?[0-9]|x ?10+) ?([a-z]+) *(?:[)\],;]|steps|$))",
+      std::regex::icase);
+  const auto words_before = [&](const std::regex& pattern, int group) {
+    std::smatch match;
+    if (!std::regex_search(line, match, pattern) || kind_of(lower_case(match.str(1))) != Word::unit)
+      return std::vector<std::string>();
+    return words_of(line.substr(0, match.position(group)));
+  };
+  const auto is_axis = [](const std::string& word) {
+    return is_quantity(word) && !is_among(loose_quantities, word) && !is_among(" vertical horizontal ", word);
+  };
+  std::vector<std::string> key = words_before(factor_first, 0);
+  std::erase_if(key, [](const std::string& word) { return is_among(" in i en water values ", word); });
+  return (!key.empty() && std::ranges::all_of(key, is_axis)) ||
+         std::ranges::any_of(words_before(factor_last, 1), is_quantity);
+}
 
 // 0, 1 or 2 for a word that may name a column of x, y or z, or else -1.
 int axis_of(const std::string& word) {
@@ -150,21 +178,32 @@ int axis_of(const std::string& word) {
   return axes.empty() ? -1 : axes[0];
 }
 
+// As "separated by spaces", "row by row" and "S-44 Special" are, where three names of columns would stand.
+bool is_a_phrase(std::span<const Token> three) {
+  return three[0].is_number() || three[1].is_number() || std::ranges::any_of(three, [](const Token& token) {
+           return is_among(" as by from to order separated delimited sorted ", token.word);
+         });
+}
+
 // As "N E Z", "Nord Est Prof", "PNEZD" and "Columns: a b c" do.
 bool lists_another_order(const std::vector<Token>& tokens) {
   static const std::regex initials("p?(?:ne[zhu]d?|yx[zhd]|z(?:xy|yx|en|ne)|xzy|yzx)");
-  const auto is_short = tokens.size() <= 4;
+  // North, east and down, unless it is the National Elevation Dataset.
+  const bool ned_is_axes = tokens.size() <= 4 && std::ranges::none_of(tokens, [](const Token& token) {
+                             return is_among(" usgs dem dataset ", token.word);
+                           });
   for (std::size_t at = 0; at < tokens.size(); ++at) {
     const Token& token = tokens[at];
-    if (!token.is_a_name() && (std::regex_match(token.word, initials) || (token.word == "ned" && is_short)))
+    if (!token.is_a_name() &&
+        (std::regex_match(token.word, initials) || (token.word == "ned" && ned_is_axes)))
       return true;
     if (at + 3 > tokens.size()) continue;
     const std::array axes{axis_of(token.word), axis_of(tokens[at + 1].word), axis_of(tokens[at + 2].word)};
     constexpr std::array usual{0, 1, 2};
     if (axes[0] == 0 && axes[1] == 1) continue;
-    const bool is_list = at > 0 && at + 3 == tokens.size() && token.follows(":=") && !token.is_number() &&
+    const bool is_list = at > 0 && at + 3 == tokens.size() && token.follows(":=") &&
                          is_among(" columns cols fields order ", tokens[at - 1].word) &&
-                         tokens[at + 1].word != "order";
+                         !is_a_phrase(std::span(tokens).subspan(at));
     if (is_list || std::ranges::is_permutation(axes, usual)) return true;
   }
   return false;
@@ -266,11 +305,14 @@ bool speaks_of_unknown_units(std::string_view text) {
   return false;
 }
 
+bool is_power_of_ten(double number) { return is_near(number, std::pow(10, std::round(std::log10(number)))); }
+
 bool has_a_factor(std::string_view text) {
   static const std::regex pattern(
       R"((^|[^0-9.:/])([0-9]*[.,]?[0-9]+(?:e[-+]?[0-9]+)?)(?![0-9]| ?[:/] ?[0-9]|[.,][0-9]))",
       std::regex::icase);
   const std::string line(text.substr(0, longest_remark));
+  if (scales_a_unit(line)) return true;
   for (std::sregex_iterator match(line.begin(), line.end(), pattern), end; match != end; ++match) {
     const std::string digits = match->str(2);
     const double number = parse_with_comma(digits.substr(digits[0] == ',' ? 1 : 0)).value_or(1);

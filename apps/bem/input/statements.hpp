@@ -17,6 +17,7 @@ bool qualifies_an_axis(std::string_view text);
 bool speaks_of_unknown_units(std::string_view text);
 // As "Scale 0.01" and "Elevation x100" do.
 bool has_a_factor(std::string_view text);
+bool is_power_of_ten(double number);
 // As "z positiv nach unten" does.
 bool speaks_of_a_sign(std::string_view text);
 

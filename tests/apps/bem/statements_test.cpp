@@ -53,6 +53,16 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
                                    "Imperial units",
                                    "All data are given in customary units",
                                    "Enhet: fot",
+                                   "Alle dybder i Fot",
+                                   "De diepte in Voet",
+                                   "Water depth in FTH",
+                                   "Water depth in kPa",
+                                   "Water depth: [0.01 m]",
+                                   "Water depth: 1/10 m",
+                                   "Water depth (1e-2 m)",
+                                   "Water depth in m*100",
+                                   "All elevations in m/100",
+                                   "单位：英尺",
                                    "Einheit Fuss",
                                    "Two-way time (ms)",
                                    "SRID 2230",
@@ -63,6 +73,16 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
       EXPECT_EQ(verdict(survey(head), {metres, metres, Vertical::height}), "read") << head;
     }
   }
+}
+
+TEST(Statements, UnknownWordsBesideOneAxisMayBeAHeader) {
+  for (const std::string title :
+       {"North West Down", "South East Value", "Nord East Value", "Breite Long Wert", "Dybde i Fot",
+        "Depth in Klafter", "Depth in kPa", "Depth: [0.01 m]", "Depth: 1/10 m", "Depth in m*100",
+        "Depth: (neg) values", "Height: above bed"})
+    EXPECT_THAT(verdict(survey("# " + title), {.vertical = Vertical::depth}), HasSubstr("line 1")) << title;
+  for (const std::string title : {"Depth in metres", "Dybde i meter", "Depth: positive down"})
+    EXPECT_EQ(verdict(survey("# " + title), {.vertical = Vertical::depth}), "read");
 }
 
 TEST(Statements, ASignInOtherWordsIsQuoted) {
@@ -95,6 +115,8 @@ TEST(Statements, AColumnOfAnyNameMayStateAUnit) {
                                                         {"srid", "2230"},
                                                         {"system", "EPSG:2230"},
                                                         {"scale", "0.01"},
+                                                        {"scale", "10000"},
+                                                        {"mapunit", "Feet"},
                                                         {"ZUnit", "0.3048"},
                                                         {"sense", "positive down"}}) {
     EXPECT_THAT(verdict(survey("x,y,z," + name, ',' + value)),
@@ -104,6 +126,9 @@ TEST(Statements, AColumnOfAnyNameMayStateAUnit) {
                                                                                     {"crs", "EPSG:32631"},
                                                                                     {"crs", "UTM31N"},
                                                                                     {"scale", "1"},
+                                                                                    {"scale", "25000"},
+                                                                                    {"vessel", "Fathom"},
+                                                                                    {"mapunit", "Qal"},
                                                                                     {"pulse", "FM"},
                                                                                     {"direction", "90"},
                                                                                     {"bed", "M"}})
@@ -144,6 +169,21 @@ TEST(Statements, OrdinaryTitlesAreRead) {
                                   "bathy_export",
                                   "Map scale 1000",
                                   "Unit Alpha",
+                                  "Columns: separated by spaces",
+                                  "Fields: space separated values",
+                                  "Order: north to south",
+                                  "Order: row by row",
+                                  "Survey order: S-44 Special",
+                                  "USGS NED",
+                                  "Høydereferanse: Sjøkartnull",
+                                  "Höhenbezug: Normalhöhennull",
+                                  "Koordinatsystem: lokalt",
+                                  "elevation_model",
+                                  "bathy_pts",
+                                  "单位：米",
+                                  "Grid 10 m x 10 m",
+                                  "Height accuracy: 0.1 m",
+                                  "Air pressure 1013 hPa",
                                   "Max x 1000",
                                   "Origin x = 100"})
     EXPECT_EQ(verdict(survey("# " + title)), "read");
