@@ -1,6 +1,8 @@
 #include "bem/numerics/single_layer.hpp"
 
 #include <Eigen/Geometry>
+#include <algorithm>
+#include <array>
 
 #include "bem/numerics/elementary.hpp"
 #include "bem/numerics/former_entries.hpp"
@@ -79,8 +81,34 @@ T near_entry(const SingleLayer& layer, const Place& target, Index source, double
   }
 }
 
-// Within reach, a three-point rule for the smooth part less the one-point rule. Beyond it, half the
-// triangle's second moments times the kernel's second derivatives.
+// Over a triangle whose corners are given from the target, by Radon's rule of degree 5. The smooth part has
+// a cone's tip at the target, which no polynomial fits, so a triangle that is close to it is cut in four.
+Complex mean_smooth_part(double wavenumber, const std::array<Vector, 3>& corners, int cuts_left = 3) {
+  const auto& [a, b, c] = corners;
+  const Vector middle = (a + b + c) / 3;
+  const auto passes_target = [&](const Vector& corner) {
+    return (corner - middle).squaredNorm() > 1.1 * middle.squaredNorm();
+  };
+  Complex mean;
+  if (cuts_left > 0 && std::ranges::any_of(corners, passes_target)) {
+    const Vector ab = (a + b) / 2;
+    const Vector bc = (b + c) / 2;
+    const Vector ca = (c + a) / 2;
+    for (const auto& part : {std::array{a, ab, ca}, {b, bc, ab}, {c, ca, bc}, {ab, bc, ca}})
+      mean += mean_smooth_part(wavenumber, part, cuts_left - 1) / 4.0;
+    return mean;
+  }
+  mean = 0.225 * smooth_part(wavenumber, middle.norm());
+  for (const double root : {std::sqrt(15.0), -std::sqrt(15.0)}) {
+    for (const Vector& corner : corners)
+      mean +=
+          (155 + root) / 1200 * smooth_part(wavenumber, (middle + (1 - root) / 7 * (corner - middle)).norm());
+  }
+  return mean;
+}
+
+// Within reach, the mean of the smooth part less the one-point rule. Beyond it, half the triangle's second
+// moments times the kernel's second derivatives.
 template <class T>
 T defect_entry(const SingleLayer& layer, Index i, Index j) {
   const Place centre = centre_of(layer, j);
@@ -90,10 +118,11 @@ T defect_entry(const SingleLayer& layer, Index i, Index j) {
   if (squared_gap < layer.squared_reach[j]) {
     T defect{};
     if constexpr (is_complex<T>) {
-      for (const Point& corner : layer.corners[j])
-        defect +=
-            smooth_part(layer.wavenumber, (offset - to_vector(Place{corner} - centre) / 2).norm()) / 3.0;
-      defect -= smooth_part(layer.wavenumber, distance);
+      std::array<Vector, 3> corners;
+      std::ranges::transform(layer.corners[j], corners.begin(), [&](const Point& corner) -> Vector {
+        return to_vector(Place{corner} - centre) - offset;
+      });
+      defect = mean_smooth_part(layer.wavenumber, corners) - smooth_part(layer.wavenumber, distance);
     }
     return defect;
   }

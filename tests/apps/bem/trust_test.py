@@ -95,6 +95,15 @@ class Resonance(TrustCase):
                 self.assert_refused(f"{job} 3.166", "resonance")
                 self.solve(f"{job} 3")
 
+    def test_the_second_radial_one_is_measured_as_well_as_the_first(self) -> None:
+        load, weights = np.ones(512), np.sqrt(areas_of(self.BALL))
+        for wavenumber in (6.3, 6.325, 6.33, 6.335, 6.36):
+            with self.subTest(wavenumber=wavenumber):
+                said = self.solve(f"{self.put(self.BALL, load)} --max-quadrature-error 9 {AS_WAVENUMBERS} {wavenumber}")
+                exact = wide_solve(wide_matrix(self.BALL, wavenumber, exact=True), load)
+                change = error_of(np.load(self.folder / "solution.npy"), exact, weights)
+                self.assertGreater(1.3 * float(said["quadrature_error"]), min(change, 0.26))
+
     def test_no_other_body_hides_it(self) -> None:
         for others in (0.8 * self.BALL + [100, 0, 0], 0.3 * floor(np.random.default_rng(1), 50) - [0, 0, 3]):
             job = f"{self.put(np.r_[self.BALL, others])} {AS_WAVENUMBERS}"
@@ -148,8 +157,7 @@ class Drawn(TrustCase):
         scale = 10 ** random.choice([0, random.uniform(-20, 3)])
         return scale * (corners + offset), wavenumber / scale
 
-    def check(self, random: np.random.Generator) -> str:
-        corners, wavenumber = self.draw_surface(random)
+    def check(self, random: np.random.Generator, corners: np.ndarray, wavenumber: float) -> str:
         places = corners.mean(axis=1) - corners[0, 0]
         phases = places @ np.linalg.qr(random.normal(size=(3, 2)))[0] * (wavenumber or 1 / abs(places).max())
         sizes = np.longdouble(2) ** random.choice([0, 0, 0, 0, 0, -1060, -1000, 900, 1020], 2)
@@ -190,9 +198,17 @@ class Drawn(TrustCase):
         outcomes = []
         for seed in range(30 * SEEDS):
             with self.subTest(seed=seed):
-                outcomes.append(self.check(np.random.default_rng(seed)))
+                random = np.random.default_rng(seed)
+                outcomes.append(self.check(random, *self.draw_surface(random)))
         self.assertGreater(outcomes.count("solved"), len(outcomes) / 3)
         self.assertEqual(set(outcomes), {"solved", "inaccurate", "narrow", "out of range"})
+
+    def test_so_is_each_beside_a_later_resonance(self) -> None:
+        # Zeros of the spherical Bessel functions. The flat cells enclose less than the sphere, so they ring higher.
+        for seed, zero in enumerate((4.493, 5.763, 6.283, 6.283, 6.988, 7.725) * SEEDS):
+            with self.subTest(seed=seed):
+                random = np.random.default_rng(seed)
+                self.check(random, Resonance.BALL, zero * random.uniform(1.002, 1.014))
 
 
 if __name__ == "__main__":

@@ -33,6 +33,32 @@ def integrals(corners: np.ndarray, points: np.ndarray) -> np.ndarray:
     return total
 
 
+def wave(distance: np.ndarray, wavenumber: float) -> np.ndarray:
+    """(exp(i k r) - 1) / r."""
+    half = wavenumber * distance / 2 + 1e-300
+    return wavenumber * np.sin(half) / half * (1j * np.cos(half) - np.sin(half))
+
+
+def mean_wave(corners: np.ndarray, seen: np.ndarray, wavenumber: float) -> np.ndarray:
+    """Over each triangle, from each point that it is `seen` from."""
+    corners, seen = corners.astype(float), seen.astype(float)
+    middles = corners.mean(axis=1)
+    arms, seen = corners - middles[:, None], seen - middles
+    # The centre, the corners and the middles of the sides integrate cubics.
+    rule = [(9 / 20, 0), *((weight, part * arms[:, i]) for weight, part in ((1 / 20, 1), (2 / 15, -0.5))
+                           for i in range(3))]
+    means = sum(weight * wave(length(seen - place), wavenumber) for weight, place in rule)
+    # From close by, Gauss's rule along and across the rays from the centre, where a cell's own wave has a tip.
+    close = np.nonzero(length(seen) < 2 * length(arms).max(axis=1))
+    seen, arms = seen[close][:, None], arms[close[1]]
+    nodes, weights = np.polynomial.legendre.leggauss(6)
+    gauss = list(zip((nodes + 1) / 2, weights / 2))
+    means[close] = sum(2 * out * weight * other
+                       * wave(length(seen - out * (along * arms + (1 - along) * np.roll(arms, 1, axis=1))), wavenumber)
+                       for out, weight in gauss for along, other in gauss).mean(axis=1)
+    return means
+
+
 def wide_matrix(corners: np.ndarray, wavenumber: float = 0, exact: bool = False) -> np.ndarray:
     """Takes densities to potentials, by the solver's rules or with every integral `exact`."""
     wide = corners.astype(np.longdouble)
@@ -45,12 +71,7 @@ def wide_matrix(corners: np.ndarray, wavenumber: float = 0, exact: bool = False)
     matrix = areas / (distance + np.eye(len(areas)))
     matrix[near] = integrals(own[near[1]], seen[near])
     if wavenumber:
-        # The middles of the sides, the corners and the centre integrate cubics.
-        rule = [(9 / 20, middles), *((1 / 20, own[:, i]) for i in range(3)),
-                *((2 / 15, (own[:, i] + own[:, i - 1]) / 2) for i in range(3))] if exact else [(1, middles)]
-        for weight, place in rule:
-            half = wavenumber * length(seen - place).astype(float if exact else np.longdouble) / 2 + 1e-300
-            matrix = matrix + weight * areas * wavenumber * np.sin(half) / half * (1j * np.cos(half) - np.sin(half))
+        matrix = matrix + areas * (mean_wave(own, seen, wavenumber) if exact else wave(distance, wavenumber))
     return matrix / (4 * PI)
 
 
