@@ -71,7 +71,10 @@ class Solver:
         self.error = 0.0  # a bound on the relative error of the last result's worst column
         self._sent = 0
         self._unconfirmed: bytes | None = None
-        self._use: Use = next((other._use for other in solvers_of(job._link) if other.job.id == job.id), Use())
+        # An earlier run of a script that names its job may have left it held, or still saving its work for that.
+        was_held = job.report.get("held", False) and job.state in ("queued", "running", "held")
+        self._use: Use = next((other._use for other in solvers_of(job._link) if other.job.id == job.id),
+                              Use(may_be_held=was_held))
         open_solvers[self] = None
         try:
             with self._turn():

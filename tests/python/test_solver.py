@@ -103,6 +103,16 @@ class ServiceTest(SolverTest):
             self.assertRaisesRegex(troth.Refused, "a double cannot hold it", call, np.ones((50, 2)) * [1, 1e-200])
             np.testing.assert_allclose(call(np.ones(50)), 1e-200, rtol=1e-4)
 
+    def test_a_faint_product_is_refused_or_right(self):
+        lu = troth.bem.factor(self.cluster(), seafloor=300)
+        usual = lu.multiply(np.eye(300, 1))
+        try:
+            faint = lu.multiply(np.eye(300, 1) * 2e-280)
+        except troth.Refused as refusal:
+            self.assertIn("result is so near zero", str(refusal))
+        else:
+            self.assertLess(np.linalg.norm(faint / 2e-280 - usual), 1e-4 * np.linalg.norm(usual))
+
     def test_a_call_past_the_last_is_refused_and_the_job_ends_well(self):
         lu = troth.bem.factor(self.cluster(), seafloor=300)
         self.assertEqual(lu.max_calls, 49_500)
@@ -144,6 +154,17 @@ class ServiceTest(SolverTest):
         cluster.submit("troth-bem", "--seafloor=9").result(PATIENCE_SECONDS)
         for solver, scale in ((again, 2), (one, 4), (again, 8)):
             np.testing.assert_array_equal(solver.solve(np.full(300, scale)), scale * first)
+
+    def test_a_named_job_goes_on_though_the_script_that_held_it_has_died(self):
+        cluster = self.cluster()
+        dead = troth.bem.factor(cluster, seafloor=300, id="bay")
+        first = dead.solve(np.ones(300))
+        cluster.submit("troth-bem", "--seafloor=9").result(PATIENCE_SECONDS)
+        with dead._use.lock:
+            del troth._solver.open_solvers[dead]
+        again = troth.bem.factor(cluster, seafloor=300, id="bay")
+        self.assertNotEqual(again.job.state, "held")
+        np.testing.assert_array_equal(again.solve(np.full(300, 2)), 2 * first)
 
     def test_a_hold_that_failed_is_tried_again(self):
         cluster = self.cluster()

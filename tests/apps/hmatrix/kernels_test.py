@@ -304,6 +304,19 @@ class Further(TableCase):
                 self.assertNotEqual(run.returncode, 0)
                 self.assertIn("so near zero", run.stderr)
 
+    def test_columns_that_barely_keep_their_digits_are_refused_or_right(self) -> None:
+        points = square(np.random.default_rng(3), 100)
+        matrix = radial("exponential", points, 0.1, 1)
+        for power, *words in ((1, "multiply"), (-1, "adjoint"), (-1,)):
+            for size, entry in ((1, 1e-319), (1e-100**power, 1e-221)):
+                run = self.run_program(points, size * matrix, np.full((100, 1), entry), 1e-4, 16, 256, *words)
+                if run.returncode:
+                    self.assertIn("so near zero", run.stderr)
+                    continue
+                found = np.fromfile(self.folder / "x").astype(np.longdouble) / entry / size**power
+                exact = np.linalg.matrix_power(matrix, power).sum(axis=1)  # it is symmetric
+                self.assertLess(np.linalg.norm(found - exact), 1e-4 * np.linalg.norm(exact))
+
     def test_noise_in_a_kernel_is_not_kept(self) -> None:
         points = square(np.random.default_rng(3), 2000) * [8, 1, 0]
         self.check(points, radial("exponential", points, 3, 0.1).astype(np.float32).astype(float), 1e-4, 64, 256)
