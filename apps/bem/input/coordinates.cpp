@@ -20,7 +20,8 @@ using Layout = std::array<std::size_t, 3>;
 bool names_axes(const std::vector<std::string>& names) {
   constexpr std::string_view title_words =
       " survey cruise sea ocean atlantic pacific bank basin bay beach canyon cape channel coast fjord gulf "
-      "harbor harbour inlet island lake reef ridge river shelf shoal sound strait trench ";
+      "harbor harbour inlet island lake reef ridge river shelf shoal sound strait trench "
+      "accuracy: resolution: 0: 1: 2: 3: ";
   const auto axes =
       std::ranges::count_if(names, [](const std::string& name) { return meaning_of(name).axes.size() == 1; });
   if (axes != 1) return axes > 1;
@@ -32,6 +33,8 @@ bool names_axes(const std::vector<std::string>& names) {
     is_remark = is_remark || joins || name.ends_with(':');
     if (!joins) rest += name + ' ';
   }
+  // One in a unit's place gets its own question.
+  if (is_remark && qualifies_an_axis(fmt::format("{}", fmt::join(names, " ")))) return false;
   return !is_remark || !meaning_of(rest).unknown.empty();
 }
 
