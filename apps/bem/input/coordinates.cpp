@@ -30,11 +30,12 @@ bool names_axes(const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     if (is_among(title_words, lower_case(name))) return false;
     const bool joins = is_among(" in i en ", name);
-    is_remark = is_remark || joins || name.ends_with(':');
-    if (!joins) rest += name + ' ';
+    is_remark = is_remark || joins || name.starts_with("in ") || name.ends_with(':');
+    if (!joins && lower_case(name) != "water") rest += name + ' ';
   }
   // One in a unit's place gets its own question.
-  if (is_remark && qualifies_an_axis(fmt::format("{}", fmt::join(names, " ")))) return false;
+  const std::string line = fmt::format("{}", fmt::join(names, " "));
+  if (is_remark && (qualifies_an_axis(line) || has_a_factor(line))) return false;
   return !is_remark || !meaning_of(rest).unknown.empty();
 }
 

@@ -62,7 +62,6 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
                                    "Water depth (1e-2 m)",
                                    "Water depth in m*100",
                                    "All elevations in m/100",
-                                   "单位：英尺",
                                    "Einheit Fuss",
                                    "Two-way time (ms)",
                                    "SRID 2230",
@@ -73,6 +72,11 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
       EXPECT_EQ(verdict(survey(head), {metres, metres, Vertical::height}), "read") << head;
     }
   }
+}
+
+// A message quotes only ASCII.
+TEST(Statements, AUnitAfterAWideColonIsNoticed) {
+  EXPECT_THAT(verdict(survey("# 单位：英尺")), HasSubstr("--height-units"));
 }
 
 TEST(Statements, UnknownWordsBesideOneAxisMayBeAHeader) {
