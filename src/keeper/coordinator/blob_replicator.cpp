@@ -101,9 +101,11 @@ void BlobReplicator::list_need(Account& account, Need need) {
   // The last other machine goes on sharing files until the one that stays has read them and taken them over.
   const bool is_sharing = account.parting() == Parting::retire && account.concerns(need.checked);
   need.is_settled = is_recorded && secure() && !is_sharing;
-  // One that has restarted since may have its files back.
+  // One that has restarted since may have its files back, and so may one that is to be forgotten, if its disk
+  // was only unmounted.
   std::ranges::copy_if(charge_.lacking, std::back_inserter(need.lacking), [&](const std::string& name) {
-    return judged_version_ == roster.version() || condition_of(name).empty();
+    return account.parting() != Parting::forget &&
+           (judged_version_ == roster.version() || condition_of(name).empty());
   });
   // The copy that is left may be the only one.
   need.is_being_checked =

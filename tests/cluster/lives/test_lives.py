@@ -464,6 +464,17 @@ class LastCopyTest(NightlyCase):
         self.troth("up")
         self.assertEqual(self.troth("result", "nightly"), "hello\n")
 
+    def test_forget_spares_a_holder_that_was_last_seen_without_its_files(self) -> None:
+        self.up(3)
+        holders = [copy["machine"] for copy in self.nightly()["result_copies"]]
+        self.troth("down")
+        for name in holders:
+            shutil.rmtree(self.folder(name) / "kept")
+        self.troth("up")
+        eventually("both are found wanting", lambda: "has a copy" in str(self.job("nightly")))
+        self.lose(holders[0])
+        self.assert_refused("last copies", "forget", "--dir", self.dir, holders[0])
+
     def test_the_last_other_machine_keeps_its_copies_while_its_retirement_waits(self) -> None:
         self.up(2)
         self.nightly()
