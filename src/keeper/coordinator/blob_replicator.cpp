@@ -102,9 +102,9 @@ void BlobReplicator::list_need(Account& account, Need need) {
   const bool is_sharing = account.parting() == Parting::retire && account.concerns(need.checked);
   need.is_settled = is_recorded && secure() && !is_sharing;
   // One that has restarted since may have its files back, and so may one that is to be forgotten, if its disk
-  // was only unmounted.
+  // was only unmounted. One that is retiring has had its look.
   std::ranges::copy_if(charge_.lacking, std::back_inserter(need.lacking), [&](const std::string& name) {
-    return account.parting() != Parting::forget &&
+    return (account.parting() != Parting::forget || roster.is_retiring(name)) &&
            (judged_version_ == roster.version() || condition_of(name).empty());
   });
   // The copy that is left may be the only one.
