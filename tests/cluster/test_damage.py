@@ -52,7 +52,7 @@ class DamageTest(ClusterTest):
         self.up(2)
         job = self.submit_held(options=("--no-checkpoints",))
         eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
-        self.assertTrue(decay(next(self.folder("m1").glob("cache/*")), b'"hello"', b'"hellp"'))
+        self.assertTrue(decay(self.cached("m1", SCRIPTED_NODE.stat().st_size), b'"hello"', b'"hellp"'))
         self.release()
         report = self.wait(job)
         self.assertEqual((report["result"], report["attempts"]), ("hello", 2))
