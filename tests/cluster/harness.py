@@ -146,7 +146,11 @@ class ClusterTest(unittest.TestCase):
         return report
 
     def status(self) -> Any:
-        return json.loads(self.troth("status", "--json"))
+        """A bad answer fails the test, even in a poll that would take it for "not yet"."""
+        status = json.loads(self.troth("status", "--json"))
+        self.assertLessEqual({"coordinator", "problem", "machines", "jobs"}, status.keys(), status)
+        self.assertTrue(status["coordinator"] or status["problem"], status)
+        return status
 
     def job(self, job: str) -> Any:
         return next((each for each in self.status()["jobs"] if each["id"] == job), {})

@@ -1,5 +1,5 @@
 add_executable(chaos_job job/main.cpp job/bulky.cpp job/graph.cpp job/hermits.cpp job/saga.cpp job/tree.cpp
-  job/medley.cpp job/systems.cpp job/talk.cpp job/troubles.cpp)
+  job/medley.cpp job/systems.cpp job/talk.cpp job/trail.cpp job/troubles.cpp)
 target_link_libraries(chaos_job PRIVATE troth::troth)
 target_link_options(chaos_job PRIVATE -Wl,--strip-debug) # every submission copies the program twice
 

@@ -3,7 +3,10 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import PurePath
+from typing import Iterable
 
+import answers
+import calm
 import hermits
 import history
 import jobs
@@ -33,6 +36,10 @@ class Verdict:
         if not kept and (promise, detail) not in self.violations:
             self.violations.append((promise, detail))
 
+    def forbid(self, promise: str, subject: object, untruths: Iterable[str]) -> None:
+        found = list(untruths)
+        self.require(promise, not found, f"{subject}: {found[:2]}")
+
 
 @dataclass
 class Story:
@@ -47,6 +54,12 @@ class Story:
 
     def ends(self) -> list[Json]:
         return [report for report in self.events["report"] if report["state"] in ENDED]
+
+    def options(self) -> Json:
+        return {name: value for each in self.events["accepted"] for name, value in each.get("options", {}).items()}
+
+    def last_history(self) -> list[Json]:
+        return next((end["history"] for end in self.ends() if end.get("history")), [])
 
 
 def place(path: str, machines: int) -> PurePath:
@@ -67,7 +80,7 @@ def is_one_run(job: Job, text: str) -> bool:
 class Checker:
     def __init__(self, events: list[Json]) -> None:
         self.verdict = Verdict()
-        self.require = self.verdict.require
+        self.require, self.forbid = self.verdict.require, self.verdict.forbid
         self.events: dict[str, list[Json]] = defaultdict(list)
         sent = [event for event in events if event["kind"] == "sent"]
         self.stories = {event["job"]: Story(Job(**event["description"]), event) for event in sent}
@@ -84,6 +97,10 @@ class Checker:
         self.require("run.complete", bool(self.events["finished"]), "the run stopped before its last check")
         for event in self.events["observed"]:
             self.require(event["promise"], event["kept"], event["detail"])
+        self.forbid("exit", "a command", answers.wrong_exits(self.events["request"]))
+        self.forbid("one-coordinator", "status", answers.rival_coordinators(self.events["status"]))
+        if self.events["calm"]:
+            self.check_calm()
         for story in self.stories.values():
             self.check_identity(story)
             self.check_reads(story)
@@ -111,12 +128,38 @@ class Checker:
                 self.require("G1.read", right, f"{story} read {value} from cell ({round_}, {column})")
 
     def check_mail(self, story: Story) -> None:
-        for promise, untruths in (
-            ("G9.message", list(mail.wrong_messages(story.events["send"]))),
-            ("G9.file", list(mail.wrong_files(story.job, story.events["emitted"]))),
-            ("G9.kept", list(mail.lost_files(story.job, story.events["emitted"]))),
-        ):
-            self.require(promise, not untruths, f"{story}: {untruths[:2]}")
+        self.forbid("G9.message", story, mail.wrong_messages(story.events["send"]))
+        self.forbid("G9.file", story, mail.wrong_files(story.job, story.events["emitted"]))
+        self.forbid("G9.kept", story, mail.lost_files(story.job, story.events["emitted"]))
+
+    def check_calm(self) -> None:
+        """A `calm` event says that no machine failed in the whole run."""
+        shape, origin = self.events["cluster"][0], self.events["format"][0]["unix_origin"]
+        trail = [step for event in self.events["trail"] for step in event["steps"]]
+        turns = []
+        for story in self.stories.values():
+            if not (attempts := story.last_history()) or not story.events["accepted"]:
+                continue
+            accepted, options = story.events["accepted"][0], story.options()
+            steps = [step for step in trail if step["seed"] == story.job.seed]
+            resumes = [event for event in self.events["resuming"] if event["id"] == accepted["id"]]
+            self.forbid("hold", story, calm.work_while_held(story.events["hold"], resumes, steps))
+            is_held = any(report.get("held") for report in story.events["report"])
+            self.require("hold", not is_held or bool(story.events["holding"]), f"nobody held {story}")
+            if "--no-checkpoints" in options:
+                continue
+            stops = story.ends()[0]["attempts"] - 1 + len(story.events["holding"]) + len(self.events["notice"])
+            stops += (story.ends()[0].get("groups") or {}).get("moved", 0)
+            workers = shape["machines"] * shape["nodes"] * shape["workers"]
+            self.forbid("keeps-work", story, calm.repeated_work(steps, workers, stops))
+            if not story.events["holding"]:
+                turns.append(calm.Turn(accepted["id"], int(options["--priority"]),
+                                       int(options["--machines"].partition(":")[0]), origin + story.sent["at"],
+                                       origin + accepted["at"], attempts[0]["began_at"], attempts[0]["machines"]))
+        if not self.events["notice"]:
+            self.forbid("order", "the queue", calm.jumped_turns(turns))
+        for status in self.events["status"]:
+            self.require("G7.kept", not status.get("set_aside"), f"files are set aside: {status.get('set_aside')}")
 
     def check_text(self, story: Story, text: str) -> None:
         job = story.job
@@ -150,7 +193,9 @@ class Checker:
         if not any(fault["name"] == "skew_clock" for fault in self.events["fault"]):
             origin = self.events["format"][0]["unix_origin"]
             untruths += history.wrong_times(ends[0]["history"], origin + story.sent["at"], origin + ends[0]["at"])
-        self.require("history", not untruths, f"{story}: {untruths[:2]}")
+        self.forbid("history", story, untruths)
+        if asked := story.options().get("--machines"):
+            self.forbid("machines", story, answers.wrong_widths(asked, ends[0]["history"]))
 
     def check_end(self, story: Story) -> None:
         first = story.ends()[0]
@@ -160,6 +205,7 @@ class Checker:
         for report in story.events["report"]:
             if report["asked"] > first["at"] and report["current"]:
                 self.require("ended.final", report["state"] in ENDED, f"{story} ended, then ran again")
+        self.forbid("cancel", story, answers.wrong_cancels(story.events["cancel ended"], first["state"]))
         if first["state"] == "done":
             self.check_done(story, first)
         elif first["state"] == "failed":

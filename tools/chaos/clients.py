@@ -50,7 +50,8 @@ class Client:
         )
         name, printed = " ".join(job.arguments()), answer.stdout.strip()
         if printed:
-            self.record.add("accepted", job=name, id=printed, via=self.via.name if self.via else "")
+            self.record.add("accepted", job=name, id=printed, via=self.via.name if self.via else "",
+                            options=dict(option.partition("=")[::2] for option in options))
         else:
             self.record.add("unanswered", job=name, code=answer.returncode, error=answer.stderr[-300:])
         return printed
@@ -141,14 +142,20 @@ class Client:
                 return
         self.follow(job, name, 8)
 
-    def hold_awhile(self, job: Job, name: str, seconds: float) -> None:
-        """A fault may leave the job held, until take_stock()."""
+    def hold(self, job: Job, name: str) -> bool:
+        self.record.add("holding", job=" ".join(job.arguments()))
         answer = self.cluster.troth("hold", name, via=self.via, seconds=8)
         self.record.add("hold", job=" ".join(job.arguments()), code=answer.returncode, error=answer.stderr[-300:])
+        return answer.returncode == 0
+
+    def hold_awhile(self, job: Job, name: str, seconds: float) -> None:
+        """A fault may leave the job held, until take_stock()."""
+        self.hold(job, name)
         time.sleep(seconds)
         self.resume(name)
 
     def resume(self, name: str) -> None:
+        self.record.add("resuming", id=name)
         self.cluster.troth("resume", name, via=self.via, seconds=8)
 
     def see_through(self, name: str) -> Json:
@@ -176,7 +183,8 @@ class Client:
     def cancel(self, job: Job, name: str) -> bool:
         self.record.add("cancelling", job=" ".join(job.arguments()))
         answer = self.cluster.troth("cancel", name, via=self.via)
-        self.record.add("cancel ended", code=answer.returncode, error=answer.stderr[-300:])
+        self.record.add("cancel ended", job=" ".join(job.arguments()), code=answer.returncode,
+                        error=answer.stderr[-300:])
         return answer.returncode == 0
 
     def delete(self, job: Job, name: str) -> None:
@@ -184,9 +192,12 @@ class Client:
         self.record.expect("delete", deleted, f"{name} could not be deleted")
         self.record.add("deleted", job=" ".join(job.arguments()))
 
-    def run_somehow(self, job: Job, rng: random.Random, stopping: threading.Event) -> None:
+    def run_somehow(self, job: Job, rng: random.Random, stopping: threading.Event, competing: bool) -> None:
         options = ["--timeout=8"]
-        if rng.random() < 0.6:
+        if competing:
+            least, most = sorted(rng.randint(1, len(self.cluster.machines) - 1) for _ in range(2))
+            options += [f"--machines={least}:{most + rng.randint(0, 1)}", f"--priority={rng.randint(0, 2)}"]
+        elif rng.random() < 0.6:
             options.append(f"--machines={rng.randint(1, len(self.cluster.machines))}")
         if rng.random() < 0.05:
             options.append("--no-checkpoints")
@@ -218,7 +229,7 @@ class Client:
 @contextlib.contextmanager
 def load(
     cluster: Cluster, seed: int, clients: int = 3, draw: Callable[[random.Random], Job] = jobs.random_job,
-    talkers: int = 1, talk: Callable[[Client, random.Random], None] = Client.talk,
+    talkers: int = 1, talk: Callable[[Client, random.Random], None] = Client.talk, competing: bool = False,
 ) -> Iterator[None]:
     """Keeps clients running random jobs, others talking to theirs, and one asking for the status."""
     stopping = threading.Event()
@@ -232,7 +243,7 @@ def load(
             elif index > clients:
                 talk(Client(cluster), rng)
             else:
-                Client(cluster, via).run_somehow(draw(rng), rng, stopping)
+                Client(cluster, via).run_somehow(draw(rng), rng, stopping, competing)
 
     def keep_talking(index: int) -> None:
         try:

@@ -26,6 +26,7 @@ class Shape:
     transport: str = "shm"
     memory: str = "2G"
     disk_gib: int = 2
+    grace: int = 30
 
 
 class Stuck(Exception):
@@ -73,6 +74,7 @@ class Cluster:
             *("--credentials", str(self.client_folder / "credentials"), "--name", machine.name),
             *("--listen", machine.contact, "--ports", "7001-7999", "--transport", shape.transport),
             *("--nodes", str(shape.nodes), "--workers", str(shape.workers), "--memory", shape.memory),
+            *("--grace", str(shape.grace)),
         ]
 
     def restart(self, machine: Machine) -> None:
@@ -149,8 +151,18 @@ class Cluster:
             except subprocess.TimeoutExpired:
                 client.kill()
                 out, errors = client.communicate()
-        self.record.add("request", verb=verb, code=client.returncode)
+        self.record.add("request", verb=verb, code=client.returncode, error=errors[-300:])
         return subprocess.CompletedProcess(command, client.returncode, out, errors)
+
+    def trail(self) -> list[Json]:
+        """A step for each run of a task that calls leave_trail()."""
+        path = self.site.scratch / "trail"
+        lines = [line.split() for line in path.read_text().split("\n")[:-1]] if path.exists() else []
+        return [
+            {"when": int(nanoseconds) / 1e9 - self.record.origin, "machine": machine}
+            | dict(zip(("seed", "lane", "step"), map(int, numbers)))
+            for nanoseconds, *numbers, machine in lines
+        ]
 
     def note_report(self, report: Json, asked: float, current: bool) -> None:
         """`current` says that no later state can have existed when the client `asked`."""
@@ -167,6 +179,7 @@ class Cluster:
             remarks=remarks(report),
             history=report.get("history") if report["state"] not in ("queued", "running", "held") else None,
             **{key: report.get(key) for key in ("id", "state", "error", "result", "attempts", "checkpoints")},
+            held=report.get("held"),
         )
 
     def status(self, via: Machine | None = None, current: bool = False) -> Json:
@@ -181,7 +194,7 @@ class Cluster:
             "status",
             via=via.name if via else "",
             machines=" ".join(f"{machine['name']}:{machine['state']}" for machine in status["machines"]),
-            **{key: status.get(key) for key in ("coordinator", "term", "catalog", "problem")},
+            **{key: status.get(key) for key in ("coordinator", "term", "catalog", "problem", "set_aside")},
         )
         for report in status["jobs"]:
             self.note_report(report, asked, current)

@@ -38,8 +38,8 @@ def move_apart(machines: list[Machine], round_trip_ms: float) -> None:
         shell(*machine.enter, "ip", "link", "set", "card", "mtu", LARGEST_PACKET)
 
 
-def lanes_of(machine: Machine) -> list[tuple[int, int]]:
-    """Both ports of each connection from a machine's one domain to a peer with which it has two."""
+def lanes_of(machine: Machine, least: int) -> list[tuple[int, int]]:
+    """Both ports of each connection from a machine's one domain to a peer with which it has `least` or more."""
     found = []
     for pid in machine.pids("node"):
         with contextlib.suppress(OSError):
@@ -49,7 +49,7 @@ def lanes_of(machine: Machine) -> list[tuple[int, int]]:
                 if state == ESTABLISHED and f"socket:[{rest[5]}]" in sockets:
                     found.append((remote[:8], int(local[9:], 16), int(remote[9:], 16)))
     counts = Counter(peer for peer, _, _ in set(found))
-    return [(local, remote) for peer, local, remote in sorted(set(found)) if counts[peer] > 1]
+    return [(local, remote) for peer, local, remote in sorted(set(found)) if counts[peer] >= least]
 
 
 def listen(name: str) -> socket.socket:

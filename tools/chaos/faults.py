@@ -146,6 +146,9 @@ class Faults:
     def pause_keeper(self, machine: Machine) -> None:
         machine.send(machine.pids("keeper"), signal.SIGSTOP)
 
+    def pause_etcd(self, machine: Machine) -> None:
+        machine.send(machine.pids("etcd"), signal.SIGSTOP)
+
     def pause_machine(self, machine: Machine) -> None:
         machine.freeze()
 

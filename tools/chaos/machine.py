@@ -22,7 +22,7 @@ EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = struct.pack("I", 2)
 LOOP_DEVICE_MAJOR = 7
 # Those that start() sets. A job must ask for them, or its nodes would be out of the faults' reach.
-MACHINE_VARIABLES = ("CHAOS_MACHINE", "CHAOS_CLOCK_SKEW", "CHAOS_SYNC_LOG", "CHAOS_TRAP", "LD_PRELOAD")
+MACHINE_VARIABLES = ("CHAOS_MACHINE", "CHAOS_CLOCK_SKEW", "CHAOS_SYNC_LOG", "CHAOS_TRAIL", "CHAOS_TRAP", "LD_PRELOAD")
 
 
 def shell(*words: object, text: str | None = None) -> None:
@@ -113,6 +113,7 @@ class Machine:
             "CHAOS_MACHINE": str(self.disk),
             "CHAOS_CLOCK_SKEW": str(self.clock_skew),
             "CHAOS_SYNC_LOG": str(self.site.scratch / "syncs"),
+            "CHAOS_TRAIL": str(self.site.scratch / "trail"),
             "CHAOS_TRAP": str(self.site.scratch / "trap"),
             "LD_PRELOAD": str(self.site.build / "tests/chaos_shim.so"),
         }

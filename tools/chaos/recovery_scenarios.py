@@ -224,3 +224,21 @@ def play_driver(stage: Stage) -> None:
     stage.expect(
         "driver", attempts > 1 and peaks["memory"] < 1 << 30 and peaks["disk"] < 4 << 30, (attempts, peaks)
     )
+
+
+@scenario(2, 3, 4)
+def play_early_faults(stage: Stage) -> None:
+    """Something is killed just after a job is accepted, before it runs or has a checkpoint, and just after its end."""
+    faults = stage.faults
+
+    def strike() -> None:
+        time.sleep(0.4 * stage.rng.random() ** 3)
+        kills = [faults.kill_node, faults.kill_keeper, faults.kill_etcd, faults.power_loss_everywhere]
+        stage.inject(stage.rng.choice(kills), stage.target())
+        stage.cluster.heal()
+
+    for kind in ("graph", "systems") * 2:
+        name = stage.client.submit(stage.job(kind, rounds=20, input_bytes=999 * (kind == "graph")))
+        strike()
+        stage.finish(name)
+        strike()

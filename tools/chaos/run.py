@@ -18,11 +18,12 @@ FAULT_SIGNAL = re.compile(r"\bsignal (4|6|7|8|11)\b")
 
 
 def keep_evidence(cluster: Cluster) -> None:
-    """Moves the shim's list of syncs into the record, and saves what the disks said."""
+    """Moves the shim's list of syncs and the tasks' trail into the record, and saves what the disks said."""
     record, syncs = cluster.record, cluster.site.scratch / "syncs"
     for line in syncs.read_text().splitlines() if syncs.exists() else []:
         nanoseconds, what, size, name = line.split(" ", 3)
         record.add(f"{what} synced", when=int(nanoseconds) / 1e9 - record.origin, size=int(size), path=name)
+    record.add("trail", steps=cluster.trail())
     for machine in cluster.machines:
         saved = cluster.site.logs / machine.name
         saved.mkdir()

@@ -1,10 +1,12 @@
 """Every scenario, by name."""
 
+import calm_scenarios
 import custody_scenarios
 import damage_scenarios
 import giving_way_scenarios
 import group_scenarios
 import hermit_scenarios
+import leaving_scenarios
 import mail_scenarios
 import majority_scenarios
 import medley_scenarios
@@ -27,6 +29,8 @@ MODULES = (
     damage_scenarios,
     passing_scenarios,
     giving_way_scenarios,
+    leaving_scenarios,
+    calm_scenarios,
     mail_scenarios,
     medley_scenarios,
 )

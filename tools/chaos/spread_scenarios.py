@@ -38,11 +38,17 @@ def harass(stage: Stage, job: Job, faults: list[Fault], most: int, *options: str
     return stage.finish(name)
 
 
+def lanes_at(stage: Stage, machine: Machine) -> list[tuple[int, int]]:
+    """One worker never opens a second lane."""
+    shape = stage.cluster.shape
+    return lanes_of(machine, min(2, shape.nodes * shape.workers))
+
+
 def lane_faults(stage: Stage) -> list[Fault]:
     """Faults of one of the two connections between a pair of domains."""
 
     def on_one_lane(machine: Machine, verdict: str) -> None:
-        if lanes := lanes_of(machine):
+        if lanes := lanes_at(stage, machine):
             local, remote = stage.faults.rng.choice(lanes)
             stage.cluster.record.add("lane", machine=machine.name, ports=[local, remote])
             stage.cluster.disturbed.add(machine)
@@ -58,13 +64,11 @@ def lane_faults(stage: Stage) -> list[Fault]:
 
 
 def await_lanes(stage: Stage) -> None:
-    opened = eventually(lambda: any(lanes_of(machine) for machine in stage.machines), pause=0.05)
-    stage.expect("run.complete", opened, "no second lane was opened")
+    opened = eventually(lambda: any(lanes_at(stage, machine) for machine in stage.machines), pause=0.05)
+    stage.expect("run.complete", opened, "too few lanes were opened")
 
 
-@scenario(2, 3, 4, needs_root=True, transport="shm", workers=2)  # one worker never opens a second lane
-def play_lanes(stage: Stage) -> None:
-    """Machines 2 ms apart have one lane after another reset. Then a lane stays silent."""
+def break_lanes(stage: Stage) -> None:
     move_apart(stage.machines, 2)
     reset_lane, silence_lane = lane_faults(stage)
     name = stage.client.submit(hlu_job(stage, stage.rng.choice(HLU_OPTIONS[:2])))
@@ -79,6 +83,18 @@ def play_lanes(stage: Stage) -> None:
     for machine in stage.machines:
         stage.inject(silence_lane, machine)
     stage.finish(name)
+
+
+@scenario(2, 3, 4, needs_root=True, transport="shm", workers=2)
+def play_lanes(stage: Stage) -> None:
+    """Machines 2 ms apart have one lane after another reset. Then a lane stays silent."""
+    break_lanes(stage)
+
+
+@scenario(2, 3, 4, needs_root=True, transport="shm", nodes=1, workers=1)
+def play_one_lane(stage: Stage) -> None:
+    """The same, between machines of one worker."""
+    break_lanes(stage)
 
 
 @scenario(3, 4, 5, needs_root=True)

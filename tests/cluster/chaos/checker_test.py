@@ -268,6 +268,73 @@ class CheckerTest(unittest.TestCase):
         self.find("emitted", TALK)[1].update(state="cancelled", files={})
         self.assert_broken("G9.kept")
 
+    def add(self, kind, job=None, **fields):
+        self.events.append({"kind": kind, **fields} | ({"job": " ".join(job.arguments())} if job else {}))
+
+    def test_a_command_crashes_or_shows_its_insides(self):
+        self.add("request", verb="status", code=1, error="no coordinator answers")
+        self.assert_broken()
+        for fields in ({"code": -11}, {"code": 1, "error": "[json.exception.type_error.302]"}):
+            self.change("request", **fields)
+            self.assert_broken("exit")
+
+    def test_two_coordinators_in_a_term(self):
+        self.add("status", coordinator="m0", term=3)
+        self.add("status", coordinator="m1", term=4)
+        self.assert_broken()
+        self.add("status", coordinator="m1", term=3)
+        self.assert_broken("one-coordinator")
+
+    def test_a_cancel_that_did_nothing_must_say_so(self):
+        self.add("cancel ended", GRAPH, code=0, error="job 7 has already ended as done")
+        self.assert_broken()
+        self.change("cancel ended", error="")
+        self.assert_broken("cancel")
+
+    def compete(self, job, machines, priority, history):
+        self.change("accepted", job, options={"--machines": machines, "--priority": priority})
+        self.change("report", job, history=history, attempts=len(history), checkpoints=3)
+        for attempt in history:
+            attempt["machines"] = 2
+
+    def be_calm(self, *steps):
+        self.change("cluster", nodes=1, workers=1)
+        self.compete(HERMITS, "1:3", "0", self.history)
+        self.add("calm")
+        self.add("trail", steps=[{"seed": HERMITS.seed, "lane": 0, "step": step, "when": when} for step, when in steps])
+
+    def test_an_attempt_outside_its_range_of_machines(self):
+        for machines, broken in (("3", []), ("2:3", []), ("1", ["machines"]), ("3:4", ["machines"])):
+            self.compete(HERMITS, machines, "0", self.history)
+            self.assert_broken(*broken)
+
+    def test_a_held_job_runs_a_task(self):
+        self.be_calm((0, 2.5), (1, 4.5))
+        self.add("hold", HERMITS, at=3, code=0)
+        self.add("resuming", at=4, id=str(HERMITS.seed))
+        self.assert_broken()
+        self.change("resuming", at=5)
+        self.assert_broken("hold")
+
+    def test_a_job_that_nobody_held(self):
+        self.be_calm()
+        self.change("report", HERMITS, held=True)
+        self.assert_broken("hold")
+
+    def test_giving_way_repeats_more_than_the_running_tasks(self):
+        self.be_calm(*[(0, 3)] * 4)
+        self.assert_broken()
+        self.be_calm((0, 4))
+        self.assert_broken("keeps-work")
+
+    def test_a_job_begins_out_of_turn(self):
+        self.be_calm()
+        first = two_attempts()[0] | {"began_at": 101.8, "lost": None}
+        self.change("accepted", HERMITS, at=1.5)
+        for priority, broken in (("1", []), ("-1", ["order"])):
+            self.compete(GRAPH, "2", priority, [first])
+            self.assert_broken(*broken)
+
     def test_a_scenario_objects(self):
         self.events.append(
             {"kind": "observed", "promise": "no-eviction", "kept": False, "detail": "2 attempts"}

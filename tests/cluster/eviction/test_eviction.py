@@ -136,6 +136,10 @@ class DirectTest(ClusterTest):
         ended = self.run_directly("/dev/shm", workers=1, job=("readers", "late"))
         self.assertRegex(ended.stderr, r"out of memory: .*\{\.any_worker = true\}")
 
+    def test_without_a_disk_the_error_names_a_cycle_of_large_values(self) -> None:
+        ended = self.run_directly("/dev/shm", workers=1, job=("pressure", "cycles", str(MIB), "1"))
+        self.assertRegex(ended.stderr, r"out of memory.*promise 'ring'.*cycle")
+
     def test_a_folder_that_takes_no_file_is_named(self) -> None:
         self.assertRegex(self.run_directly(self.scratch / "none").stderr, r"out of memory.*/none.*\d MiB free there")
 

@@ -38,6 +38,19 @@ class MemoryDiskTest(ClusterTest):
         pathlib.Path(f"{self.release_file}.2").touch()
         self.assertEqual(self.wait(job)["result"], "320")
 
+    def test_they_go_before_the_heap_needs_their_room(self) -> None:
+        job = self.hoard(1, 90, self.release_file, "twice")
+        eventually("all is saved", lambda: self.saved_bytes() >= 90 * MIB)
+        pages = pathlib.Path(f"/proc/{self.machine('m0')['node_pids'][0]}/statm")
+        self.release()
+        peak, has_grown = 0, False
+        while not has_grown:
+            has_grown = pathlib.Path(f"{self.release_file}.2.made").exists()
+            resident = int(pages.read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+            peak = max(peak, resident + self.saved_bytes())
+        self.assertGreater(peak, 180 * MIB)
+        self.assertLess(peak, 256 * MIB)
+
     def test_a_job_that_leaves_room_is_restored(self) -> None:
         job = self.hoard(2, 64, self.release_file)
         self.await_checkpoint(job)

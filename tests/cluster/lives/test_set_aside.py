@@ -231,6 +231,18 @@ class NamesakeTest(SetAsideCase):
         self.troth("up")
         return monday
 
+    def test_a_job_that_is_done_just_before_a_stop_is_set_aside_whole(self) -> None:
+        self.up(2)
+        self.back_up("m0/catalog", "m1/catalog")
+        self.troth("up")
+        monday = self.finish("a", "monday")
+        self.restore("m0/catalog", "m1/catalog")
+        self.troth("up")
+        self.await_set_aside(monday)
+        self.assertEqual(self.troth("result", monday), "monday\n")
+        self.troth("delete", monday)
+        eventually("none of its files is left", lambda: not self.kept("a"))
+
     def take_id_through(self, folder: pathlib.Path) -> str:
         self.succeed("submit", "--dir", folder, "--id", "a", *self.scripted("--say", "tuesday"))
         return "a@" + str(json.loads(self.succeed("wait", "--dir", folder, "a", "--json"))["life"])

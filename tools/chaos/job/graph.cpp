@@ -69,6 +69,7 @@ Word read_above(const Spot& spot, const Cell& above) { return read(spot, spot.co
 
 Cell combine(Spot spot, Word own, Word column, const Cell& other) {
   nap(spot.shape.nap_ms);
+  leave_trail(spot.shape.seed, spot.column, spot.round);
   return make_cell(mix(own, read(spot, column, other)));
 }
 

@@ -22,6 +22,9 @@ inline Word mix(Word left, Word right) {
 
 inline void nap(Word milliseconds) { std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds)); }
 
+// Tells the run that a task is about to end here.
+void leave_trail(Word seed, Word lane, Word step);
+
 inline troth::hints somewhere(Word choice) {
   return {.place = troth::on_node(static_cast<int>(choice % 1024))};
 }

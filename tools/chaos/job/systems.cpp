@@ -61,6 +61,7 @@ troth::future<Outcome> take_step(const System& system, Outcome outcome, Word ste
   if (step == shape.rounds) return troth::ready(outcome);
   if (step == shape.rounds / 2 && system.index == 1 && !system.trouble.empty()) return go_wrong(system);
   nap(shape.nap_ms * slowness(system));
+  leave_trail(shape.seed, system.index, step);
   const bool stays = step == shape.rounds / 2 && is_held(system, outcome.reading);
   const Word next = stays ? outcome.digest : mix(outcome.digest, step++);
   return troth::spawn<take_step>(somewhere(step == shape.rounds / 2 ? 0 : step), system, outcome, step,
@@ -93,6 +94,7 @@ troth::report agree(const std::vector<Word>& digests) {
 }  // namespace
 
 troth::future<troth::report> systems(Shape shape, const std::string& trouble, const std::string& gate) {
+  leave_trail(shape.seed, shape.width, 0);
   const troth::future<Word> shared_reading = troth::spawn<read_clock>(somewhere(shape.seed));
   std::vector<troth::future<Word>> digests;
   for (Word index = 0; index < shape.width; ++index) {
