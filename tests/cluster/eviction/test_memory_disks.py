@@ -39,7 +39,7 @@ class MemoryDiskTest(ClusterTest):
         self.assertEqual(self.wait(job)["result"], "320")
 
     def test_they_go_before_the_heap_needs_their_room(self) -> None:
-        job = self.hoard(1, 90, self.release_file, "twice")
+        self.hoard(1, 90, self.release_file, "twice")
         eventually("all is saved", lambda: self.saved_bytes() >= 90 * MIB)
         pages = pathlib.Path(f"/proc/{self.machine('m0')['node_pids'][0]}/statm")
         self.release()
