@@ -9,6 +9,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/text.hpp"
 #include "cli/sides.hpp"
 
 namespace troth::cli {
@@ -164,12 +165,13 @@ void print_jobs(const Json& jobs) {
   std::vector<Names> rows{{"JOB", "STATE", "SECONDS", "ATTEMPTS", "COMMAND", "REMARK"}};
   for (const Json& job : jobs) {
     Names remarks{share_done(job), text_of(job, "waiting"), text_of(job, "note"),
-                  text_of(job, "error").substr(0, 2 * max_cell)};
+                  std::string(clip(text_of(job, "error"), 2 * max_cell))};
     std::erase(remarks, "");
     rows.push_back(
         {text_of(job, "id"), text_of(job, "state"), fmt::format("{:.2f}", job.value("seconds", 0.0)),
          text_of(job, "attempts"),
-         one_line(fmt::format("{}", fmt::join(job.at("command").get<Names>(), " "))).substr(0, max_cell),
+         std::string(
+             clip(one_line(fmt::format("{}", fmt::join(job.at("command").get<Names>(), " "))), max_cell)),
          fmt::format("{}", fmt::join(remarks, "; "))});
   }
   print_table(rows);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/text.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -73,7 +75,7 @@ const std::string& checked_failure_domain(const std::string& label) {
   if (label.size() > max_label_bytes || !std::ranges::all_of(label, is_plain)) {
     throw std::invalid_argument(
         fmt::format("a failure domain is up to {} letters, digits and ._-/: and not {:?}", max_label_bytes,
-                    label.substr(0, max_label_bytes)));
+                    clip(label, max_label_bytes)));
   }
   return label;
 }

@@ -8,6 +8,8 @@
 #include <sstream>
 #include <string>
 
+#include "base/text.hpp"
+
 namespace troth::launch {
 
 // A task's function, without template arguments.
@@ -34,7 +36,7 @@ inline std::string readable_backtrace(const std::string& frames) {
         name.starts_with("_Z") ? abi::__cxa_demangle(name.c_str(), nullptr, nullptr, nullptr) : nullptr,
         &std::free);
     if (plain) name = plain.get();
-    if (name.size() > longest_name) name = name.substr(0, longest_name) + "...";
+    if (name.size() > longest_name) name = std::string(clip(name, longest_name)) + "...";
     text += "\n    " + name + place;
   }
   return text;

@@ -7,6 +7,7 @@
 #include <regex>
 #include <sstream>
 
+#include "base/text.hpp"
 #include "control/failure_domains.hpp"
 
 namespace troth::cli {
@@ -47,7 +48,7 @@ HostEntry parse_entry(const std::string& text) {
   std::smatch parts;
   if (text.size() > max_entry_bytes || !std::regex_match(rest, parts, form)) {
     throw std::runtime_error(
-        fmt::format("expected [USER@]HOST [slots=N] [failure-domain=LABEL], not {:?}", text.substr(0, 80)));
+        fmt::format("expected [USER@]HOST [slots=N] [failure-domain=LABEL], not {:?}", clip(text, 80)));
   }
   HostEntry host{parts[2], parts[1], parts[3].matched ? static_cast<std::uint32_t>(std::stoul(parts[3])) : 0};
   if (parts[3].matched && host.slots == 0) throw std::runtime_error("slots must be at least 1");

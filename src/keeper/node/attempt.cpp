@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/linux.hpp"
+#include "base/text.hpp"
 #include "control/job_environment.hpp"
 #include "control/policy.hpp"
 #include "control/process.hpp"
@@ -482,7 +483,7 @@ void Attempt::complain(Verdict verdict) {
 
 void Attempt::report(Verdict verdict) {
   if (!outranks(verdict, share_.verdict)) return;
-  verdict.text.resize(std::min(verdict.text.size(), max_verdict_bytes));
+  verdict.text.resize(clip(verdict.text, max_verdict_bytes).size());
   share_.verdict = std::move(verdict);
   events_.on_share();
 }

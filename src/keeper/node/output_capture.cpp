@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
+#include "base/text.hpp"
 #include "control/loop.hpp"
 
 namespace troth::keeper {
@@ -25,7 +26,7 @@ std::uint64_t room_in(const fs::path& folder) {
 }
 
 void keep_last(std::string& text, std::size_t bytes) {
-  text.erase(0, text.size() - std::min(text.size(), bytes));
+  text.erase(0, text.size() - clip_to_end(text, bytes).size());
 }
 
 }  // namespace
@@ -125,7 +126,7 @@ class OutputCapture::Pump {
     const ssize_t count = ::read(stream.pipe.get(), chunk_->data(), chunk_->size());
     const std::string_view bytes(chunk_->data(), static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
     stream.unwritten += bytes;
-    stream.tail += bytes.substr(bytes.size() - std::min(bytes.size(), max_line_bytes));
+    stream.tail += clip_to_end(bytes, 2 * max_line_bytes);
     keep_last(stream.tail, 2 * max_line_bytes);
   }
 

@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "base/text.hpp"
 #include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
@@ -29,16 +30,12 @@ std::uint64_t id_of(const Parcel& failure) {
   return XXH3_64bits_withSeed(failure.body, failure.body_bytes, failure.maker) | 1;
 }
 
-bool continues_a_character(char byte) { return (static_cast<unsigned char>(byte) & 0xc0) == 0x80; }
-
 std::string without_middle(std::string_view message, std::size_t bytes) {
   constexpr std::size_t mark_bytes = 40;
   if (message.size() <= bytes) return std::string(message);
-  std::size_t from = (bytes - mark_bytes) / 2;
-  std::size_t to = message.size() - from;
-  while (from > 0 && continues_a_character(message[from])) --from;
-  while (to < message.size() && continues_a_character(message[to])) ++to;
-  return fmt::format("{} [{} bytes left out] {}", message.substr(0, from), to - from, message.substr(to));
+  const std::string_view first = clip(message, (bytes - mark_bytes) / 2);
+  const std::string_view last = clip_to_end(message, (bytes - mark_bytes) / 2);
+  return fmt::format("{} [{} bytes left out] {}", first, message.size() - first.size() - last.size(), last);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/text.hpp"
+
 // The linker's marks around the constants of the program, or of the shared library that Troth is in.
 #pragma GCC visibility push(hidden)
 extern "C" const char __ehdr_start[];  // NOLINT(*-reserved-identifier,cert-dcl*,*-naming,*-c-arrays)
@@ -52,7 +54,7 @@ std::string_view describe(const TaskSpec& task, std::span<char> room) {
   const auto written =
       fmt::format_to_n(room.data(), room.size(), "promise #{:016x} (the result of task {}, spawned at {}:{})",
                        task.name, task_kinds().at(task.kind).name, file_of(task.site), task.site.line);
-  return {room.data(), written.out};
+  return clip({room.data(), written.out}, room.size() - 1);
 }
 
 std::string describe(const TaskSpec& task) {

@@ -1,5 +1,6 @@
 #include "runtime/domain/thread_context.hpp"
 
+#include "base/text.hpp"
 #include "runtime/domain/names.hpp"
 
 namespace troth::runtime {
@@ -147,7 +148,7 @@ Cell& ThreadContext::new_cell(const Address& address, bool away) {
 
 void ThreadContext::set_origin(Cell& cell, std::uint64_t name, std::uint32_t maker, Site site,
                                std::string_view label) {
-  label = label.substr(0, Origin::longest_label);
+  label = clip(label, Origin::longest_label);
   const std::size_t bytes = offsetof(Origin, label) + label.size();
   auto* const origin = static_cast<Origin*>(allocate(bytes));
   origin->holder = nullptr;
