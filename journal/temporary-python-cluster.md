@@ -1,4 +1,8 @@
-# A temporary Python cluster's results end with it
+# A temporary Python cluster's results
 
-This was weighed as a loss of confirmed data, and left. The manual has always said that the folder goes with its results, and programs rely on that for their disks.
-It goes only once no `Cluster`, `Job` or `Result` is left through which anything could be asked for. A kill of Python keeps the results, and a named folder keeps everything.
+The manual has always said that the folder goes with its results, and programs rely on that for their disks. At first that was left as it was.
+
+But a script that waited a day for a job, and then died of a misspelt name before `save`, lost the result without ever choosing to. Now a program that dies of an exception keeps
+the results, as one that is killed does, and says where they are. The test is `test_its_results_outlast_a_program_that_dies_of_an_exception` in tests/python/test_settling.py.
+
+A program that ends in good order, or drops its last reference, still deletes them: that is its `troth delete`. To keep each result whose files were never read would fill `TMPDIR` for every program that wants only the text.

@@ -5,7 +5,9 @@ import collections
 import concurrent.futures
 import os
 import shutil
+import sys
 import tempfile
+import threading
 import time
 import weakref
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -20,13 +22,22 @@ from ._solver import make_way, solvers_of
 from ._submission import Argument, Content, FileName, Inputs, option_words, word
 
 
+def is_dying_of_exception() -> bool:
+    return hasattr(sys, "last_traceback") and not hasattr(sys, "ps1") and not threading.main_thread().is_alive()
+
+
 def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int) -> None:
     if os.getpid() != pid:
         return
     if (in_use := link()) is not None:
         in_use.close()
-    owner.close()
-    shutil.rmtree(folder, ignore_errors=True)
+    owner.close()  # which leaves only results and emitted files
+    jobs = sorted({copy.name.partition(".")[0] for copy in folder.glob("machines/*/kept/*/*")})
+    if jobs and is_dying_of_exception():
+        print(f"troth: this program may not have saved its results, so they stay. `troth result --dir {folder} JOB` "
+              f"gives those of {', '.join(jobs[:20])}{' and others' if jobs[20:] else ''}", file=sys.stderr)
+    else:
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 class Cluster:
@@ -136,7 +147,8 @@ class Cluster:
                     jobs.popleft()
             finally:
                 for job in reversed(jobs):
-                    job.cancel()
+                    if not job.done():
+                        job.cancel()
 
         return results()
 

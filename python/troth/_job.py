@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, cast
 
 from ._callbacks import LOGGER, call_in_turn, callbacks_afterwards
-from ._errors import Closed, JobFailed, Undelivered, Unreachable
+from ._errors import Closed, Error, JobFailed, Undelivered, Unreachable
 from ._mail import Emitted, Mail
 from ._result import Result
 from ._session import Link
@@ -101,9 +101,12 @@ class Job(concurrent.futures.Future[Result]):
         return self._mail().each(timeout)
 
     def cancel(self) -> bool:
-        """Ends the job, even if it is running. Returns False if it has ended in another way."""
+        """Ends the job, even if it is running. Returns False if its future has ended in another way."""
         if not self.done():
             self._link.call("cancel", job=self._name)
+        elif not self.cancelled() and isinstance(self.exception(), Unreachable):
+            with contextlib.suppress(Error):  # The job may go on, if the cluster has come back.
+                self._link.call("cancel", job=self._name)
         while not self.done():
             self._refresh()
         return self.cancelled()

@@ -44,6 +44,7 @@ class Session:
         self._surroundings = surroundings()
         self._umask = umask()
         self._command = command
+        self._is_in_step = True
         self._owes_reply = False  # to a request whose caller has stopped waiting
         self._socket, other_end = socket.socketpair()
         with other_end:
@@ -63,37 +64,40 @@ class Session:
         except UnicodeEncodeError:
             raise UsageError("arguments, variables and file names must be UTF-8") from None
         deadline = None if seconds is None else time.monotonic() + seconds
+        # A signal's handler may raise anything, anywhere. A late reply would be taken for that of the next request.
+        self._is_in_step = False
         try:
-            if self._owes_reply:
-                self._await_reply(deadline)
-                self._read_reply()
-            # A session that refuses an attachment says why, and ends without reading it.
-            with contextlib.suppress(ConnectionError):
-                self._socket.sendall(line, socket.MSG_NOSIGNAL)
-                self._socket.sendall(attachment or b"", socket.MSG_NOSIGNAL)
-            self._await_reply(deadline)
-            reply = self._read_reply()
-        except ConnectionError:
+            reply = self._exchange(line, attachment or b"", deadline)
+        except ConnectionResetError:
             reply = None
-        except concurrent.futures.TimeoutError:
-            raise  # It goes on looking for the cluster, so that the next call need not begin again.
-        except BaseException:
-            # Its late reply would be taken for that of the next request.
-            self.interrupt()
-            raise
+        self._is_in_step = reply is not None or self._owes_reply
+        if self._owes_reply:
+            raise concurrent.futures.TimeoutError("the cluster has not answered in time")
         if reply is None:
-            raise Error(f"'{self._command} session' ended with status {self._process.wait()}; "
+            self._hang_up()
+            raise Error(f"'{self._command} session' ended with status {self._process.returncode}; "
                         "it was killed, or is older than this package")
         if "error" in reply:
             raise CAUSES[reply["cause"]](reply["error"])
         return reply["answer"]
 
-    def _await_reply(self, deadline: float | None) -> None:
+    def _exchange(self, line: bytes, attachment: bytes, deadline: float | None) -> dict[str, Any] | None:
+        if self._owes_reply:
+            if not self._await_reply(deadline):
+                return None
+            self._read_reply()
+        # A session that refuses an attachment says why, and ends without reading it.
+        with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+            self._socket.sendall(line, socket.MSG_NOSIGNAL)
+            self._socket.sendall(attachment, socket.MSG_NOSIGNAL)
+        return self._read_reply() if self._await_reply(deadline) else None
+
+    def _await_reply(self, deadline: float | None) -> bool:
+        """A process that is late goes on looking for the cluster, so that the next call need not begin again."""
         watch = select.poll()
         watch.register(self._socket, select.POLLIN)
         self._owes_reply = deadline is not None and not watch.poll(1000 * max(deadline - time.monotonic(), 0))
-        if self._owes_reply:
-            raise concurrent.futures.TimeoutError("the cluster has not answered in time")
+        return not self._owes_reply
 
     def _read_reply(self) -> dict[str, Any] | None:
         """None if it is cut short."""
@@ -106,6 +110,9 @@ class Session:
         attachment = self._replies.read(reply["attached"])
         return {"answer": attachment} if len(attachment) == reply["attached"] else None
 
+    def is_only_late(self) -> bool:
+        return self._is_in_step and self._owes_reply
+
     def is_fit_for(self, kind: str) -> bool:
         """Whether it would serve that request as a new session would."""
         if self._process.poll() is not None or (kind == "submit" and self._surroundings != surroundings()):
@@ -117,7 +124,7 @@ class Session:
         self._hang_up()
 
     def close(self) -> None:
-        if self._owes_reply:
+        if self._owes_reply or not self._is_in_step:
             self._process.terminate()
         self._hang_up()
         self._replies.close()
@@ -176,16 +183,13 @@ class Link:
             answer = session.call(request, attachment, seconds)
             is_sound = True
             return answer
-        except concurrent.futures.TimeoutError:
-            is_sound = True
-            raise
         except Error:
             self._require_open(kind)
             raise
         finally:
             del self._busy[session]
             # After a failure its connection may be in the middle of a transfer.
-            if is_sound and not self._closed:
+            if (is_sound or session.is_only_late()) and not self._closed:
                 self._idle.append(session)
             else:
                 session.close()

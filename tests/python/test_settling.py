@@ -25,6 +25,13 @@ if os.fork() == 0:
 os.kill(os.getpid(), 9)
 """
 
+SAVES_NOTHING = """
+import sys, troth
+with troth.Cluster(workers=1) as cluster:
+    result = cluster.submit(sys.argv[1], "script", "x:1", id="dear").result()
+print(cluster.dir, 1 / int(sys.argv[2]))
+"""
+
 
 class SettlingTest(ClientTest):
     def waiters(self, count: int) -> list[troth.Job]:
@@ -33,6 +40,28 @@ class SettlingTest(ClientTest):
 
     def assert_settled(self, jobs: list[troth.Job]) -> None:
         self.assertEqual(futures.wait(jobs, PATIENCE_SECONDS).not_done, set())
+
+    def test_no_exception_from_a_signals_handler_shifts_the_replies(self) -> None:
+        def ring(number: int, frame: FrameType | None) -> None:
+            raise kind("the alarm")
+
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, ring))
+        jobs = self.waiters(3)
+        for kind in (TimeoutError, futures.TimeoutError, ConnectionError, KeyboardInterrupt):
+            for timeout in (None, PATIENCE_SECONDS):
+                with self.assertRaisesRegex(kind, "the alarm"):
+                    signal.setitimer(signal.ITIMER_REAL, 0.1)
+                    jobs[0].read("x", timeout)
+                self.assertEqual(jobs[1]._link.call("find", job=jobs[1].id)["id"], jobs[1].id)
+        for job in jobs:
+            job.send("go", job.id.encode())
+        self.assertEqual([job.result().text for job in jobs], [job.id for job in jobs])
+
+    def test_a_job_that_was_lost_from_sight_can_still_be_cancelled(self) -> None:
+        (job,) = self.waiters(1)
+        job.set_exception(troth.Unreachable("as after a minute without the cluster"))
+        job.cancel()
+        self.assertEqual(job._link.call("find", job=job.id)["state"], "cancelled")
 
     def test_a_callback_that_exits_stops_nothing_else(self) -> None:
         first, second = self.waiters(2)
@@ -103,6 +132,15 @@ class EndingTest(ClientTest):
         self.assertEqual(result.read("x"), b"1")
         del result
         eventually("it has gone", lambda: (gc.collect(), not self.processes() and not os.listdir("tmp"))[1])
+
+    def test_its_results_outlast_a_program_that_dies_of_an_exception(self) -> None:
+        subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "1"], check=True, capture_output=True)
+        self.assertEqual(os.listdir("tmp"), [])
+        said = subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "0"], capture_output=True, text=True).stderr
+        (self.dir,) = (self.scratch / "tmp").iterdir()
+        self.assertIn(f"--dir {self.dir} JOB` gives those of dear", said)
+        self.troth("result", "dear", "--out", "saved")
+        self.assertEqual((self.scratch / "saved/x").read_text(), "1")
 
     def test_a_copy_that_was_never_confirmed_stays_so(self) -> None:
         with troth.Cluster(workers=1) as cluster:
