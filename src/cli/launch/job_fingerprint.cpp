@@ -23,7 +23,6 @@ Fingerprint fingerprint_of(const keeper::Submission& submission) {
 bool has_input(const Fingerprint& job, const std::string& name) { return job.contains("the input " + name); }
 
 std::string differences(const Fingerprint& earlier, const Fingerprint& own) {
-  constexpr std::size_t most_named = 20;
   Names found;
   for (const auto& [part, hash] : own) {
     if (!earlier.contains(part)) {
@@ -35,6 +34,11 @@ std::string differences(const Fingerprint& earlier, const Fingerprint& own) {
   for (const auto& [part, hash] : earlier) {
     if (!own.contains(part)) found.push_back(part + " is missing");
   }
+  return list_some(std::move(found));
+}
+
+std::string list_some(Names found) {
+  constexpr std::size_t most_named = 20;
   if (found.size() > most_named) {
     const std::size_t others = found.size() - most_named;
     found.resize(most_named);

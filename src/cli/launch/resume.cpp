@@ -8,8 +8,11 @@
 #include "cli/launch/inherited_letters.hpp"
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/launch/local_cluster.hpp"
+#include "cli/launch/used_files.hpp"
 #include "cli/output.hpp"
+#include "control/job_environment.hpp"
 #include "folder/checkpoint_store.hpp"
+#include "launch/file_notes.hpp"
 #include "launch/resuming.hpp"
 
 namespace troth::cli {
@@ -183,8 +186,12 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   std::vector<fs::path> earlier;
   for (const auto& [run, held] : abandoned) {
     if (held.job.empty()) continue;
+    if (has_work(run)) require_same_files(run);
     earlier.push_back(run);
     for (const fs::path& store : stores_in(run)) holdings.push_back({store, held.job});
+  }
+  for (const fs::path& run : earlier) {
+    if (has_work(run)) inherit_file_notes(run, own);
   }
   // The letters come first, so that a run with any part has them all. Only the root can emit a lost one
   // again.
@@ -227,8 +234,7 @@ fs::path LastingCheckpoints::folder_for(const JobOptions& job, const fs::path& r
     if (root.empty() || job.no_checkpoints) return {};
     constexpr const char* advice =
         "a job resumes in a later allocation only under a name. Add --resume NAME, such as --resume "
-        "$SLURM_JOB_ID for a job that is requeued, and take a new name when a file that is not an input "
-        "changes";
+        "$SLURM_JOB_ID for a job that is requeued";
     if (is_named) throw std::runtime_error(fmt::format("--checkpoint-dir needs --resume, since {}", advice));
     remark("troth: the checkpoints in --disk end with this allocation, since {}\n", advice);
     return {};
@@ -301,6 +307,7 @@ void LastingCheckpoints::adopt(Parcel& parcel) const {
     }
   }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
+  keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {

@@ -8,6 +8,8 @@
 #include <system_error>
 
 #include "base/socket_transfer.hpp"
+#include "runtime/guest/file_calls.hpp"
+#include "runtime/guest/file_notebook.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/library_requests.hpp"
 #include "runtime/guest/notice.hpp"
@@ -15,6 +17,8 @@
 
 namespace troth::runtime {
 namespace {
+
+[[gnu::constructor(102)]] void watch_files() { watch_file_calls(); }
 
 bool send_frame(int socket, Bytes bytes) {
   const std::size_t size = bytes.size();
@@ -63,7 +67,10 @@ void LibraryCensus::dismiss_nodes() const {
 OpenedLibraries LibraryCensus::of_this_process() const {
   OpenedLibraries libraries;
   for (const LibraryRequest& request : library_requests()) libraries.add(request);
-  for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
+  for (const auto& [path, build] : libraries_opened_since()) {
+    libraries.add(path, build, machine_);
+    note_loaded_library(path.c_str());
+  }
   return libraries;
 }
 
@@ -86,6 +93,7 @@ OpenedLibraries LibraryCensus::take(bool keeper_has_notice) {
     ByteReader in{Bytes(reply)};
     libraries.merge(OpenedLibraries::decode(in));
   }
+  make_file_notes_last();
   libraries.mark_namesakes();
   libraries.merge(inherited_);
   return libraries;

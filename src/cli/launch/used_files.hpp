@@ -1,0 +1,19 @@
+// The files that earlier runs of a job with --resume have used, besides its inputs; see
+// launch/file_notes.hpp. Each takes runs' folders, and throws std::system_error if it cannot read or write
+// them.
+#pragma once
+
+#include "control/files.hpp"
+
+namespace troth::cli {
+
+// Returns the folder in which that run's nodes are to keep their notes.
+std::filesystem::path begin_file_notes(const std::filesystem::path& run);
+
+// Throws std::runtime_error, naming them, if any is not what that run's checkpoint may rest on.
+void require_same_files(const std::filesystem::path& run);
+
+// A run that goes on from another's checkpoint rests on the same files.
+void inherit_file_notes(const std::filesystem::path& earlier, const std::filesystem::path& own);
+
+}  // namespace troth::cli

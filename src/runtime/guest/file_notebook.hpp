@@ -1,0 +1,22 @@
+// Writes a domain's notes on the files that it uses; see launch/file_notes.hpp.
+//
+// Programs open files in signal handlers, on small stacks and after fork(). So nothing here takes a lock, or
+// memory from the heap. Paths are given as to openat().
+#pragma once
+
+namespace troth::runtime {
+
+// Once, before the others. Returns false if the job keeps no notes.
+[[nodiscard]] bool open_file_notebook();
+
+void note_opened_for_reading(int folder, const char* path, int descriptor);
+void note_listing(const char* path, bool is_pattern);
+void note_absence(int folder, const char* path);
+// Before the job writes, replaces or removes it.
+void note_coming_change(int folder, const char* path);
+
+// These two may be called in any job. The second must be before each checkpoint.
+void note_loaded_library(const char* path);
+void make_file_notes_last();
+
+}  // namespace troth::runtime
