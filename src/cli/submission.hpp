@@ -44,6 +44,7 @@ struct Parcel {
   keeper::Submission submission;
   std::map<std::string, fs::path> files;               // by hash
   std::vector<std::shared_ptr<keeper::Draft>> copies;  // of what cannot be read twice
+  std::shared_ptr<keeper::Draft> standard_input;       // as far as it has been read
   std::optional<keeper::Resumption> resumption;
   std::vector<LetterBatch> letters;  // of the jobs that it goes on from
 };

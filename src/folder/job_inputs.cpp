@@ -92,7 +92,7 @@ fs::path origin_of(const Submission& submission, const std::string& name) {
   if (const auto named = submission.origins.find("named");
       named != submission.origins.end() && named->contains(name))
     return launch::decode_name(named->at(name));
-  if (name == variables_input) return {};
+  if (name == variables_input || name == beginning_of_input) return {};
   return name == launch::standard_input ? noted_origin(submission, "standard_input")
                                         : noted_origin(submission, "folder") / name;
 }

@@ -8,6 +8,9 @@
 
 namespace troth::keeper {
 
+// What has come so far of a standard input that has not ended. No file can have this name.
+inline constexpr const char* beginning_of_input = "/dev/stdin/beginning/";
+
 class JobInputs {
  public:
   JobInputs() = default;

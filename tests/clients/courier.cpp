@@ -1,12 +1,14 @@
 // Usage: courier marker NOTES  main() adds numbers up to the line END, and appends each line to NOTES.txt
 //        courier spread        other machines emit the standard input
 //        courier steal         the same, but a task takes it from descriptor 0
-//        courier ask           emits "asked", and returns the messages a and b with the standard input
-//        between courier daemon GATE   a detached process can read the standard input until GATE exists
+//        courier ask           emits "asked", and returns the messages a and b with the input between
+//        courier peek WAY      a task copies what it can read to the file "seen"
+//        courier daemon GATE   a detached process can read the standard input until GATE exists
 //        courier copy          a task reads and prints through a copy of descriptor 0
 //        courier script STEP...  takes the steps in turn, and returns the messages
 //
 // A step is NAME=TEXT to emit, NAME to receive, or NAME:TEXT for a file of the result.
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -31,6 +33,18 @@ troth::future<void> publish(const std::string& name, const Bytes& input) {
 Bytes steal() {
   Bytes byte(1);
   return read(STDIN_FILENO, byte.mutable_data(), 1) == 1 ? byte : Bytes();
+}
+
+void peek(const std::string& way) {
+  std::ofstream seen("seen");
+  if (way == "stream") seen << std::cin.rdbuf();
+  if (way == "name") seen << std::ifstream("/dev/stdin").rdbuf();
+  if (struct stat input{}; way == "size" && fstat(STDIN_FILENO, &input) == 0) {
+    std::string bytes(input.st_size, ' ');
+    seen << bytes.substr(0, std::fread(bytes.data(), 1, bytes.size(), stdin));
+  }
+  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+  if (way.starts_with("cat") && std::system((way + " >seen").c_str()) != 0) throw std::runtime_error(way);
 }
 
 bool use_copy() {
@@ -64,8 +78,14 @@ troth::task<troth::report> root(std::vector<std::string> words) {
   words.erase(words.begin());
   troth::report report;
   if (mode == "script") co_return co_await troth::spawn<follow_script>(words);
+  if (mode == "peek") {
+    co_await troth::spawn<peek>(words.at(0));
+    co_return report;
+  }
   if (mode == "marker") {
     report.text = std::to_string(sum_of_main);
+    if (words.size() > 1) report.text += text_of(co_await troth::receive(words[1]));
+    if (words.size() > 2) report.text += text_of(co_await troth::standard_input());
     co_return report;
   }
   if (mode == "copy") co_await troth::spawn<use_copy>();

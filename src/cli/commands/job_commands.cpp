@@ -157,7 +157,7 @@ void run_send(const JobCommandOptions& options) {
   std::string follows;
   try {
     // `troth run` goes on with such a job under another id.
-    if (lacked_standard_input(job))
+    while (lacked_standard_input(job))
       follows = std::exchange(job, inquire(id_with_input(job.at("id")))).at("life");
   } catch (const keeper::Refusal&) {
     client.try_another();

@@ -133,7 +133,7 @@ class OwnCluster {
   Json run(Client& client, Parcel& parcel, const fs::path& job_folder, EmittedFiles& emitted) {
     const std::string id = parcel.submission.id;
     std::optional<OutputFollower> output;
-    if (!job_folder.empty()) output.emplace(dir(), Names{id}, job_folder);
+    if (!job_folder.empty()) output.emplace(dir(), id, job_folder);
     if (checkpoints_) checkpoints_->adopt(parcel);
     for (const auto& [is_emitted, letters] : parcel.letters) {
       for (const Outgoing& letter : letters) {
@@ -152,7 +152,7 @@ class OwnCluster {
       forget_interrupt();
       if (checkpoints_) {
         checkpoints_->make_final_cut(keeper_folders(dir()));
-        if (!output) output.emplace(dir(), Names{id}, job_folder);  // the keepers have stopped
+        if (!output) output.emplace(dir(), id, job_folder);  // the keepers have stopped
       } else {
         give_up(client, emitted);
         if (!is_temporary_) await_release_of_variables(client, parcel.submission);

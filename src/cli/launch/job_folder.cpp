@@ -5,6 +5,7 @@
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
+#include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/paths.hpp"
 #include "cli/submission.hpp"
@@ -83,9 +84,9 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
 
 bool has_report(const fs::path& folder) { return fs::exists(folder / report_file); }
 
-OutputFollower::OutputFollower(fs::path cluster, Names jobs, fs::path job_folder)
+OutputFollower::OutputFollower(fs::path cluster, std::string job, fs::path job_folder)
     : cluster_(std::move(cluster)),
-      jobs_(std::move(jobs)),
+      job_(std::move(job)),
       job_folder_(std::move(job_folder)),
       repeater_(std::in_place, follow_interval, [this] { look(false); }) {}
 
@@ -96,8 +97,9 @@ OutputFollower::~OutputFollower() {
 
 void OutputFollower::look(bool last) {
   for (const fs::path& machine : keeper_folders(cluster_)) {
-    for (const std::string& job : jobs_) {
-      for (const fs::path& file : keeper::list_folder(machine / "logs" / job)) {
+    for (const fs::path& logs : keeper::list_folder(machine / "logs")) {
+      if (!is_start_of(logs.filename(), job_)) continue;
+      for (const fs::path& file : keeper::list_folder(logs)) {
         if (file.extension() == ".log") copy_news(file, machine.filename(), last);
       }
     }

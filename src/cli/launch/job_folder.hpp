@@ -32,8 +32,8 @@ void keep_outcome(const fs::path& folder, Client& client, const Json& job, const
 // Until it is destroyed, copies what a job's nodes print on this host to the job's folder and to stderr.
 class OutputFollower {
  public:
-  // `cluster` holds this host's keepers' folders.
-  OutputFollower(fs::path cluster, Names jobs, fs::path job_folder);
+  // `cluster` holds this host's keepers' folders. The job's later starts are followed too.
+  OutputFollower(fs::path cluster, std::string job, fs::path job_folder);
   ~OutputFollower();
   OutputFollower(const OutputFollower&) = delete;
   OutputFollower& operator=(const OutputFollower&) = delete;
@@ -48,7 +48,7 @@ class OutputFollower {
   void copy_news(const fs::path& file, const std::string& machine, bool last);
 
   const fs::path cluster_;
-  const Names jobs_;
+  const std::string job_;
   const fs::path job_folder_;
   std::map<fs::path, Log> logs_;
   std::optional<Repeater> repeater_;

@@ -232,7 +232,7 @@ class Task {
     order.settings["failure_domain"] = cluster_.settings.value("failure_domain", nearest_switch());
     if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
     std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
-    output_.emplace(lease_.dir(), Names{plan_.job, id_with_input(plan_.job)}, plan_.job_folder);
+    output_.emplace(lease_.dir(), plan_.job, plan_.job_folder);
     reviver_.emplace(1s,
                      [this, keeper = KeeperReviver(keeper_folder(), step_.node, lease_.leash())]() mutable {
                        if (!keeper.keep_alive()) bid_farewell();
@@ -303,13 +303,15 @@ class Task {
     };
     Json job = await(meeting_.await("job", Instant::max()));
     // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
-    if (parcel_ && lacked_standard_input(job)) {
-      submitted_ = false;
-      parcel_ = wrap_with_input(*parcel_, client, job);
-      hand_in(client);
-      job = await(parcel_->submission.id);
-    } else if (lacked_standard_input(job) && await_first("job", job.at("id"))) {
-      await_turn(client);
+    while (lacked_standard_input(job) &&
+           (parcel_ ? parcel_->submission.lacks_standard_input : await_first("job", job.at("id")))) {
+      if (parcel_) {
+        submitted_ = false;
+        parcel_ = wrap_with_input(*parcel_, client, job);
+        hand_in(client);
+      } else {
+        await_turn(client);
+      }
       job = await(meeting_.await("job", Instant::max()));
     }
     if (checkpoints_) check_interrupt();  // which would keep the result from being delivered

@@ -6,9 +6,42 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <charconv>
+#include <cmath>
+#include "base/seconds.hpp"
 #include "cli/launch/slurm_allocation.hpp"
+#include "folder/job_inputs.hpp"
 
 namespace troth::cli {
+
+namespace {
+
+constexpr std::string_view input_mark = "-input";
+
+// 0 for a job's first start.
+unsigned restarts_of(const std::string& id) {
+  const std::size_t mark = id.rfind(input_mark);
+  if (mark == std::string::npos) return 0;
+  unsigned restarts = 1;
+  std::from_chars(id.data() + mark + input_mark.size(), id.data() + id.size(), restarts);
+  return restarts;
+}
+
+// main() may want only a line of an input that never ends. So it gets what comes within a moment, and is
+// started again if it wants more. For a pipe the moment and the size grow, so that those starts are few.
+void add_more_for_main(Parcel& parcel, unsigned restarts) {
+  const auto size = [&] { return parcel.standard_input ? parcel.standard_input->blob().bytes : 0; };
+  const std::uint64_t before = size();
+  const std::uint64_t most_bytes = std::max(16 * before, std::uint64_t{4} << 20);
+  const Duration moment = to_duration(0.25 * std::pow(::isatty(STDIN_FILENO) != 0 ? 1 : 1.5, restarts));
+  Instant deadline = Instant::max();
+  add_standard_input(parcel, [&] {
+    if (size() > before) deadline = std::min(deadline, keeper::now() + moment);
+    return size() >= most_bytes || keeper::now() > deadline;
+  });
+}
+
+}  // namespace
 
 InputKind standard_input_kind() {
   struct stat input {};
@@ -37,15 +70,18 @@ InputKind standard_input_kind() {
 }
 
 void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience) {
-  if (!submission.lacks_standard_input || ::isatty(STDIN_FILENO) != 0) return;
+  if (!submission.lacks_standard_input || submission.inputs.contains(keeper::beginning_of_input) ||
+      ::isatty(STDIN_FILENO) != 0)
+    return;
   pollfd state{STDIN_FILENO, POLLIN, 0};
   ::poll(&state, 1, static_cast<int>(patience.count()));
   submission.lacks_standard_input = standard_input_kind() != InputKind::empty;
 }
 
-void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink) {
+bool read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink,
+                         const std::function<bool()>& has_enough) {
   const InputKind kind = standard_input_kind();
-  if (kind == InputKind::empty) return;
+  if (kind == InputKind::empty) return true;
   // A loop in a script may be reading the same file, so its position stays.
   const bool is_file = kind == InputKind::file;
   const off_t start = is_file ? ::lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
@@ -54,11 +90,12 @@ void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, 
 
   std::array<char, 65536> chunk{};
   for (off_t copied = 0;; check_interrupt()) {
+    if (has_enough && has_enough()) return false;
     constexpr int look_up_after_ms = 100;
     if (pollfd ready{STDIN_FILENO, POLLIN, 0}; ::poll(&ready, 1, look_up_after_ms) <= 0) continue;
     const ssize_t count = is_file ? ::pread(STDIN_FILENO, chunk.data(), chunk.size(), start + copied)
                                   : ::read(STDIN_FILENO, chunk.data(), chunk.size());
-    if (count == 0) return;
+    if (count == 0) return true;
     if (count < 0 && (errno == EINTR || errno == EAGAIN)) continue;
     if (count < 0) keeper::throw_errno("cannot read the standard input");
     require_fit(copied += count);
@@ -66,17 +103,23 @@ void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, 
   }
 }
 
-void add_standard_input(Parcel& parcel) {
-  const auto require_fit = [](std::uint64_t bytes) {
-    if (bytes > std::uint64_t{2} << 30)
+void add_standard_input(Parcel& parcel, const std::function<bool()>& has_enough) {
+  auto& inputs = parcel.submission.inputs;
+  if (!parcel.standard_input)
+    parcel.standard_input = std::make_shared<keeper::Draft>(fs::temp_directory_path());
+  keeper::Draft& copy = *parcel.standard_input;
+  const auto require_fit = [earlier = copy.blob().bytes](std::uint64_t bytes) {
+    if (earlier + bytes > std::uint64_t{2} << 30)
       throw std::runtime_error("the standard input is over the limit of 2 GiB");
   };
-  keeper::Draft& copy =
-      *parcel.copies.emplace_back(std::make_shared<keeper::Draft>(fs::temp_directory_path()));
-  read_standard_input(require_fit, std::bind_front(&keeper::Draft::append, &copy));
-  parcel.files[copy.blob().hash] = copy.path();
-  parcel.submission.inputs[launch::standard_input] = copy.blob();
-  parcel.submission.lacks_standard_input = false;
+  const bool is_whole =
+      read_standard_input(require_fit, std::bind_front(&keeper::Draft::append, &copy), has_enough);
+  inputs.erase(keeper::beginning_of_input);
+  std::erase_if(parcel.files, [&](const auto& file) { return file.second == copy.path(); });
+  parcel.files.try_emplace(copy.blob().hash, copy.path());
+  inputs[is_whole ? launch::standard_input : keeper::beginning_of_input] = copy.blob();
+  parcel.submission.lacks_standard_input = !is_whole;
+  if (!is_whole) return;
   // srun makes a pipe of a file, and if that is out of sight it is known only by its bytes, as one that has
   // moved is.
   if (!slurm_variable("SLURM_STEP_ID").empty() &&
@@ -85,15 +128,30 @@ void add_standard_input(Parcel& parcel) {
                         input_of_srun(copy.blob()).value_or("/dev/null"));
 }
 
+std::string id_with_input(const std::string& id) {
+  const unsigned restarts = restarts_of(id);
+  return fmt::format("{}{}{}", id.substr(0, id.rfind(input_mark)), input_mark,
+                     restarts == 0 ? "" : std::to_string(restarts + 1));
+}
+
+bool is_start_of(const std::string& id, const std::string& first_id) {
+  return id == first_id || id.substr(0, id.rfind(input_mark)) == first_id;
+}
+
 Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first, const std::function<void()>& check) {
-  if (standard_input_kind() == InputKind::open) {
-    remark("troth: the program reads its standard input; {}\n",
-           ::isatty(STDIN_FILENO) != 0 ? "end it with Ctrl-D" : "it starts again once that has ended");
-  }
   const Addressee earlier{first.at("id"), first.at("life")};
   parcel.submission.id = id_with_input(earlier.id);
   parcel.submission.origins["follows"] = earlier.life;
-  add_standard_input(parcel);
+  // Once main() has called troth::run, it can be asked for only as a whole.
+  const bool wants_all = !first.value("start_seconds", Json()).is_null();
+  if (standard_input_kind() == InputKind::open && (wants_all || restarts_of(earlier.id) == 0)) {
+    remark("troth: the program reads its standard input; {}\n", !wants_all ? "it starts again as that comes"
+                                                                : ::isatty(STDIN_FILENO) != 0
+                                                                    ? "end it with Ctrl-D"
+                                                                    : "it starts again once that has ended");
+  }
+  wants_all ? add_standard_input(parcel) : add_more_for_main(parcel, restarts_of(earlier.id));
+  parcel.letters.clear();
   // It emits its files again.
   Correspondent mail(client, check);
   while (parcel.letters.size() < first.at("messages")) {

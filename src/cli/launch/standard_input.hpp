@@ -18,19 +18,19 @@ enum class InputKind {
 void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience);
 
 // Gives `sink` the rest of the standard input. `require_fit` is told each size that it is known to reach, and
-// may throw.
-void read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink);
+// may throw. Returns false if it stopped before the end, since `has_enough` said so.
+bool read_standard_input(const std::function<void(std::uint64_t)>& require_fit, const keeper::Sink& sink,
+                         const std::function<bool()>& has_enough = {});
 
-// Sends the rest of the standard input with the job.
-void add_standard_input(Parcel& parcel);
+// Sends the rest of the standard input with the job, or only a beginning if `has_enough` says so.
+void add_standard_input(Parcel& parcel, const std::function<bool()>& has_enough = {});
 
-// The id of the job that follows one which turned out to read its standard input.
-[[nodiscard]] inline std::string id_with_input(const std::string& id) {
-  constexpr std::size_t room = 58;  // an id has up to 64 characters
-  return id.substr(0, room) + "-input";
-}
+// The id of the job that follows one which turned out to read more of its standard input: ID-input, and then
+// ID-input2 and so on.
+[[nodiscard]] std::string id_with_input(const std::string& id);
+[[nodiscard]] bool is_start_of(const std::string& id, const std::string& first_id);
 
-// Reads the standard input to its end, and wraps that job, with the messages of the `first`, which has ended.
+// Reads more of the standard input, and wraps that job, with the messages of the `first`, which has ended.
 [[nodiscard]] Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first,
                                      const std::function<void()>& check = {});
 

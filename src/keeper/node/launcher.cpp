@@ -8,6 +8,7 @@
 
 #include "control/process.hpp"
 #include "control/variables_file.hpp"
+#include "folder/job_inputs.hpp"
 #include "folder/log_folder.hpp"
 #include "folder/result_file.hpp"
 
@@ -54,7 +55,9 @@ std::string first_damaged(BlobStore& blobs, const Submission& submission, const 
   };
   if (!is_intact(submission.program)) return submission.command.front();
   // Nodes check their inputs as they read them, except for standard input, and except in older programs.
-  if (occasion != Occasion::failure && !submission.inputs.contains(launch::standard_input)) return "";
+  if (occasion != Occasion::failure && !submission.inputs.contains(launch::standard_input) &&
+      !submission.inputs.contains(beginning_of_input))
+    return "";
   for (const auto& [name, blob] : submission.inputs) {
     if (!is_intact(blob)) return name;
   }
@@ -122,8 +125,11 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
     fs::create_symlink(program, prepared.program);
     const auto placed = std::make_shared<PlacedInputs>(machine, suppliers.whereabouts);
+    fs::path beginning;
     for (const auto& [name, blob] : submission.inputs) {
-      if (name == variables_input) {
+      if (name == beginning_of_input) {
+        beginning = obtain(blob);
+      } else if (name == variables_input) {
         prepared.environment = read_variables(obtain(blob), blob);
         prepared.obtained.erase(blob.hash);  // the nodes never open it
       } else if (submission.shared_inputs.contains(name)) {
@@ -140,7 +146,7 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     prepared.placed_inputs = placed->list();
     if (!placed->list().empty())
       prepared.input_server = std::make_shared<InputServer>(placed, suppliers.complain);
-    if (submission.lacks_standard_input) prepared.input.use_tripwire();
+    if (submission.lacks_standard_input) prepared.input.use_tripwire(beginning);
     if (const auto sent = prepared.inputs.find(launch::standard_input); sent != prepared.inputs.end())
       prepared.input.use_file(sent->second);
     if (!over) open_listeners(machine, prepared);
@@ -240,7 +246,7 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
                 .environment = environment_for_node(prepared_->environment, own_environment()),
                 .directory = prepared_->folder / "scratch",
                 .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()},
-                .signaller = prepared_->input.new_trigger()};
+                .signaller = prepared_->input.new_trigger(slot.domain)};
   request.environment[launch::launch_variable] = launch_file;
   if (submission_.trace)
     request.environment["TROTH_TRACE"] =

@@ -12,10 +12,16 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/whole_file.hpp"
 #include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
 namespace {
+
+constexpr unsigned memory_devices = 1;
+constexpr off_t most_copied_bytes = 64 << 10;
+// From there FIONREAD, which gives an int, still says that there is something to read.
+constexpr off_t past_the_end = off_t{1} << 32;
 
 int checked(int outcome) {
   if (outcome < 0) throw std::system_error(errno, std::generic_category(), "cannot keep the standard input");
@@ -29,7 +35,6 @@ std::vector<int> readers_of_input() {
   struct stat input {};
   checked(fstat(STDIN_FILENO, &input));
   // A second descriptor for such as /dev/null or /dev/urandom takes nothing from the first.
-  constexpr unsigned memory_devices = 1;
   if (S_ISCHR(input.st_mode) && major(input.st_rdev) == memory_devices) return readers;
   const auto file = file_of(STDIN_FILENO);
   for (const int descriptor : open_descriptors()) {
@@ -56,7 +61,14 @@ InputDecoy::InputDecoy() {
   std::vector<int> printers;
   std::ranges::copy_if(readers, std::back_inserter(printers), may_be_for_printing);
   std::erase_if(readers, may_be_for_printing);
-  checked(static_cast<int>(pwrite(decoy_, "\n", 1, 0)));
+  struct stat input {};
+  checked(fstat(STDIN_FILENO, &input));
+  if (S_ISREG(input.st_mode)) {
+    copy_beginning();
+  } else if (const dev_t null = makedev(memory_devices, 3); input.st_rdev != null) {
+    stand_for_stream();
+  }
+  lseek(decoy_, past_the_end, SEEK_SET);
   const std::array<timespec, 2> never{};
   checked(futimens(decoy_, never.data()));
   for (const int reader : readers) {
@@ -67,8 +79,27 @@ InputDecoy::InputDecoy() {
   for (const int printer : printers) allow_only_writes(printer);
 }
 
+void InputDecoy::copy_beginning() const {
+  if (mode_of(STDIN_FILENO) == O_WRONLY) return;
+  std::string bytes(most_copied_bytes, '\0');
+  bytes.resize(checked(static_cast<int>(pread(STDIN_FILENO, bytes.data(), bytes.size(), 0))));
+  write_all(decoy_, bytes, "a copy of the standard input");
+}
+
+// It must have a size, or a program that asks for that would read nothing, and so leave no mark.
+void InputDecoy::stand_for_stream() {
+  checked(ftruncate(decoy_, 1));
+  // Only a description that open() has made can have a lease, which holds up any later open().
+  has_lease_ = open_again(decoy_) && fcntl(decoy_, F_SETLEASE, F_WRLCK) == 0;
+  fcntl(decoy_, F_SETOWN, 0);  // so that nobody gets SIGIO for that
+}
+
+void InputDecoy::move_to(off_t place) const {
+  if (place < most_copied_bytes) lseek(decoy_, std::max<off_t>(place, 0), SEEK_SET);
+}
+
 void InputDecoy::allow_only_writes(int descriptor) {
-  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
+  const std::string path = path_of(descriptor);
   const int writer = isatty(descriptor) != 0 ? open(path.c_str(), O_WRONLY | O_NOCTTY | O_CLOEXEC) : -1;
   if (writer < 0) {
     has_left_reader_ = true;
@@ -88,6 +119,7 @@ void InputDecoy::withdraw() const {
     if (file_of(descriptor) == file_of(kept)) copy_over(kept, descriptor);
     close(kept);
   }
+  give_up_lease();
   close(decoy_);
 }
 
@@ -99,7 +131,15 @@ std::vector<int> InputDecoy::descriptors() const {
   return found;
 }
 
+void InputDecoy::give_up_lease() const {
+  if (has_lease_ && ftruncate(decoy_, 0) == 0) fcntl(decoy_, F_SETLEASE, F_UNLCK);
+}
+
 bool InputDecoy::was_read() const {
+  if (has_lease_ && fcntl(decoy_, F_GETLEASE) != F_WRLCK) {
+    give_up_lease();  // a child that waits in open() would outlast the job
+    return true;
+  }
   struct stat file {};
   return fstat(decoy_, &file) == 0 && file.st_atime != 0;
 }

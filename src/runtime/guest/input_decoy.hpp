@@ -1,6 +1,9 @@
-// What a program finds in place of its standard input while the job runs: a file in memory, with one newline.
-// The kernel sets a file's time of access at any read or mapping, by any process through any descriptor, so
-// nothing need watch calls or ask who made them.
+// What a program finds in place of its standard input while the job runs: a file in memory. The kernel sets a
+// file's time of access at any read or mapping, by any process through any descriptor, so nothing need watch
+// calls or ask who made them.
+//
+// For a file it has that file's first bytes. For a pipe or terminal, whose bytes are not known, it stands
+// past its end and cannot be opened again. See journal/bugs/decoy-gave-a-newline.md.
 #pragma once
 
 #include <sys/types.h>
@@ -18,6 +21,9 @@ class InputDecoy {
   InputDecoy();
   // Gives those their files again, unless the program has put them to another use.
   void withdraw() const;
+
+  // Puts it where main() has got to in the real file.
+  void move_to(off_t place) const;
 
   // A descriptor for what the standard input was.
   [[nodiscard]] int real() const { return replaced_.front().kept; }
@@ -37,9 +43,13 @@ class InputDecoy {
     int kept;
   };
 
+  void copy_beginning() const;
+  void stand_for_stream();
+  void give_up_lease() const;
   void allow_only_writes(int descriptor);
 
   const int decoy_ = make_file_in_memory();
+  bool has_lease_ = false;
   std::vector<Replaced> replaced_;
   std::vector<Replaced> printers_;
   bool has_left_reader_ = false;

@@ -62,6 +62,7 @@ class TakenInput {
     if (decoy_.finds_read_under_way()) misuse_ = late_read;
     const struct stat input = status_of(decoy_.real());
     if (S_ISREG(input.st_mode)) start_ = lseek(decoy_.real(), 0, SEEK_CUR);
+    if (start_ >= 0) decoy_.move_to(start_ - static_cast<off_t>(ahead_.size()));
     // main() may have opened another file in its place.
     struct stat sent {};
     const auto path = launch.inputs.find(launch::standard_input);

@@ -1,0 +1,18 @@
+# A task that read the standard input saw a newline that nobody gave
+
+- **Found by** a model testing the clients.
+- **Showed as** that byte in whatever the task wrote before its job failed.
+- **Cause.** The [decoy](../standard-input.md) held one newline, so that a program which first asks for the size would go on to read, and leave a mark.
+- **Fix.** For a file, the decoy has its first 64 KiB and stands where `main` had got to. For `/dev/null` it is empty. For a pipe or terminal it stands past its end, so a read gets nothing. A lease holds up any `open` of `/dev/stdin`, which counts as a read.
+- **Test.** `DecoyTest` in tests/clients/test_open_input.py.
+- **Cost.** A copy of up to 64 KiB in each domain.
+- **Left.** The job fails in each of these. A task that reads a larger file sees it end early. One that maps, rewinds or calls `pread` on what is really a pipe sees one zero.
+
+No object of the kernel's gives nothing, marks every read, and yet looks worth reading:
+
+| Weighed | Why not |
+|---|---|
+| An empty file | A program that reads as many bytes as `fstat` gives makes no call, and answers for an empty input |
+| An empty pipe | Its reader waits unseen, and one that polls decides that there is no input |
+| A socket with a pending error | It marks a read, but `/dev/stdin` fails to open with no mark |
+| A terminal with a pending Ctrl-D | A program that tests `isatty` reads nothing |

@@ -1,0 +1,69 @@
+"""A standard input that does not end, and tasks that read one although they may not."""
+
+import os
+import pty
+import subprocess
+from typing import BinaryIO
+
+from courier_case import COURIER, SMALL, TROTH, CourierCase
+from harness import eventually
+
+
+class EndlessTest(CourierCase):
+    def pipe(self) -> tuple[BinaryIO, BinaryIO]:
+        reader, writer = os.pipe()
+        return self.enterContext(open(writer, "wb", buffering=0)), self.enterContext(open(reader, "rb"))
+
+    def add_up(self, source: BinaryIO, *words: str) -> "subprocess.Popen[str]":
+        command = (TROTH, "run", *SMALL, "--machines", 2, "--dir", self.dir, COURIER, "marker", self.out / "seen")
+        run = subprocess.Popen([*map(str, command), *words], env=self.environment, cwd=self.scratch, text=True,
+                               stdin=source, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        self.addCleanup(run.kill)
+        return run
+
+    def lines_seen(self) -> set[str]:
+        return {line for file in self.out.iterdir() for line in file.read_text().splitlines()}
+
+    def type_in_turn(self, keyboard: BinaryIO) -> None:
+        """The second number comes in two parts."""
+        for text, line in ((b"1\n2", "1"), (b"0\n", "20"), (b"END\n", "END")):
+            keyboard.write(text)
+            eventually(f"main() has read {line}", lambda: line in self.lines_seen())
+        self.assertEqual(self.lines_seen(), {"1", "20", "END"})
+
+    def test_main_gets_lines_as_they_come_and_needs_no_end(self) -> None:
+        terminal = [self.enterContext(open(end, "r+b", buffering=0)) for end in pty.openpty()]
+        for keyboard, source in (self.pipe(), terminal):
+            run = self.add_up(source)
+            self.type_in_turn(keyboard)
+            self.assert_gives("21", self.end_of(run))
+            (self.out / "seen.txt").unlink()
+
+    def test_a_pipe_may_flow_for_ever(self) -> None:
+        with subprocess.Popen(["yes", "END"], stdout=subprocess.PIPE) as flood:
+            self.assert_gives("0", self.end_of(self.add_up(flood.stdout)))
+
+    def test_a_task_gets_no_part_for_the_whole_and_no_message_is_dropped(self) -> None:
+        keyboard, source = self.pipe()
+        run = self.add_up(source, "word", "rest")
+        self.type_in_turn(keyboard)
+        self.tell(min(job["id"] for job in self.status()["jobs"]), "word", " and ")
+        keyboard.write(b"the rest")
+        eventually("a task has asked", lambda: any(job["messages"] and job["error"] for job in self.status()["jobs"]))
+        keyboard.write(b" of it")
+        keyboard.close()
+        self.assert_gives("21 and the rest of it", self.end_of(run))
+
+
+class DecoyTest(CourierCase):
+    def test_a_task_that_reads_sees_no_byte_that_nobody_gave(self) -> None:
+        (self.scratch / "numbers").write_text("12")
+        forms = {"{} <numbers": "12", "cat numbers | {}": "", "{} </dev/null": "", ": | {}": ""}
+        for way in ("stream", "name", "size", "cat", "cat /dev/stdin"):
+            for form, seen in forms.items():
+                with self.subTest(way=way, form=form):
+                    ended = self.execute("sh", "-c", form.format(f"{COURIER} peek '{way}'"))
+                    self.assertEqual((self.scratch / "seen").read_text(), seen)
+                    if (way, form) != ("size", "{} </dev/null"):  # which reads nothing
+                        self.assertEqual(ended.returncode, 1)
+                        self.assertIn("was read after troth::run had begun", ended.stderr)
