@@ -136,9 +136,9 @@ class EndingTest(ClientTest):
     def test_its_results_outlast_a_program_that_dies_of_an_exception(self) -> None:
         subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "1"], check=True, capture_output=True)
         self.assertEqual(os.listdir("tmp"), [])
-        said = subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "0"], capture_output=True, text=True).stderr
+        ended = subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "0"], capture_output=True, text=True)
         (self.dir,) = (self.scratch / "tmp").iterdir()
-        self.assertIn(f"--dir {self.dir} JOB` gives those of dear", said)
+        self.assertIn(f"--dir {self.dir} JOB` gives those of dear", ended.stderr)
         self.troth("result", "dear", "--out", "saved")
         self.assertEqual((self.scratch / "saved/x").read_text(), "1")
 
