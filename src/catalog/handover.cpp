@@ -245,7 +245,7 @@ std::vector<Holder> choose_newcomers(const std::vector<View>& staying, const std
 }
 
 Layout hand_over(const Handover& plan, Peers& peers) {
-  const std::uint64_t last_era = std::max(plan.old.era, peers.rival_era());
+  const std::uint64_t last_era = std::max(plan.old.era, plan.rival_era);
   const json seal{{"era", last_era}};
   std::vector<Inventory> joining;
   std::size_t index = 0;
@@ -297,8 +297,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     next.last_override = {next.token, plan.old.era, plan.old.revision};
     std::ranges::transform(voters, std::back_inserter(next.last_override.voters), &Holder::machine);
   }
-  if (peers.rival_era() >= plan.old.era && peers.rival_era() != 0)
-    next.last_override = {next.token, last_era};
+  if (plan.rival_era >= plan.old.era && plan.rival_era != 0) next.last_override = {next.token, last_era};
   if (const std::vector<Write> writes = plan.tidy(table.select("", true)); !writes.empty())
     table.apply(writes);
   const json found{{"layout", next}, {"table", table}};

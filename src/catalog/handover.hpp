@@ -25,6 +25,7 @@ inline constexpr std::size_t max_etcd_members = 5;
 
 struct Handover {
   Layout old;                   // of era 0 to make an empty catalog
+  std::uint64_t rival_era = 0;  // which the new one is to pass; see Rivalry
   std::vector<Holder> staying;  // its voters, less those that the operator gave up on
   std::vector<Holder> newcomers;
   bool optional = false;    // the old era works, so leave it alone unless every newcomer is ready

@@ -72,9 +72,10 @@ bool Peers::is_rival(const Layout& layout) const {
   return rival_.era != 0 && layout.last_override.token == rival_.last_override.token;
 }
 
-std::uint64_t Peers::rival_era() const {
+Rivalry Peers::rivalry() const {
   const std::scoped_lock lock(mutex_);
-  return std::max(rival_.era, disputed_.era);
+  const bool awaits_opponents = disputed_.era != 0 && now() < disputed_at_ + greeting_limit;
+  return {std::max(rival_.era, disputed_.era), awaits_opponents || !find_disputant().empty()};
 }
 
 const std::pair<const std::string, Layout>* Peers::find_opponent() const {
@@ -92,11 +93,6 @@ std::optional<Layout> Peers::opposed() const {
   return opponent == nullptr ? std::nullopt : std::optional(opponent->second);
 }
 
-bool Peers::awaits_opponents() const {
-  const std::scoped_lock lock(mutex_);
-  return disputed_.era != 0 && now() < disputed_at_ + greeting_limit;
-}
-
 std::string Peers::heard_disputant() const {
   const auto* const opponent = find_opponent();
   if (opponent == nullptr) return "";
@@ -105,6 +101,10 @@ std::string Peers::heard_disputant() const {
 
 std::string Peers::disputant() const {
   const std::scoped_lock lock(mutex_);
+  return find_disputant();
+}
+
+std::string Peers::find_disputant() const {
   for (const Holder& holder : layout_.holders) {
     if (alive(holder.machine, other_silence) && !machines_.at(holder.machine).view.disputant.empty())
       return machines_.at(holder.machine).view.disputant;

@@ -26,6 +26,11 @@ struct Answer {
   std::string error;  // if there is no value
 };
 
+struct Rivalry {
+  std::uint64_t era = 0;   // of the last layout that Peers::adopt() has refused, or 0
+  bool contested = false;  // there is a disputant, or the voters of a newer fork may be about to answer
+};
+
 // Thread-safe. Only ask() blocks.
 class Peers {
  public:
@@ -44,13 +49,12 @@ class Peers {
   // If it is newer, unless it was given up, or bypassed or forked from an era that this machine holds. The
   // catalog must then be handed over past it.
   void adopt(const Layout& layout);
-  [[nodiscard]] std::uint64_t rival_era() const;  // the last that was refused for that reason, or 0
+  // In one look, since a fork that is heard of between two would be passed before anyone could concede.
+  [[nodiscard]] Rivalry rivalry() const;
   // "", or a live voter of the older of two forks that stand against each other. Nothing is then answered.
   [[nodiscard]] std::string disputant() const;
   // The fork that this machine stands against, if a live voter of it does so in turn.
   [[nodiscard]] std::optional<Layout> opposed() const;
-  // Whether a newer fork has only just been heard of, so that its voters may be about to answer.
-  [[nodiscard]] bool awaits_opponents() const;
   void note_forgotten(const std::vector<std::string>& machines);
 
   void introduce(const std::string& contact);                           // greet it now
@@ -120,6 +124,7 @@ class Peers {
   [[nodiscard]] bool misses_last_alone(const std::string& own) const;
   [[nodiscard]] const std::pair<const std::string, Layout>* find_opponent() const;
   [[nodiscard]] std::string heard_disputant() const;
+  [[nodiscard]] std::string find_disputant() const;  // whom this machine or a holder has heard
   [[nodiscard]] bool is_rival(const Layout& layout) const;
   [[nodiscard]] bool alive(const std::string& machine, Duration silence) const;
 

@@ -262,7 +262,7 @@ void Replica::weigh_against(const Layout& fork) {
   }
   {
     const std::scoped_lock lock(state_mutex_);
-    if (view_.offer.seat != inventory.offer.seat) return;
+    if (view_.offer.seat != inventory.offer.seat) throw std::runtime_error("a handover has begun");
     view_.concedes = origin->token;
   }
   options_.log("the catalog has gone on from old disks elsewhere, and this copy has nothing that it lacks");

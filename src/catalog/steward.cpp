@@ -78,6 +78,7 @@ void Steward::consider_conceding(const Layout& layout) {
   replica_.weigh_against(*fork);
   next_handover_ = now();
   weighed_ = layout.token + fork->token;
+  peers_.adopt(*fork);  // or one that has conceded would find nobody to dispute with, and pass the fork
   peers_.hurry();
 }
 
@@ -119,16 +120,17 @@ Steward::Census Steward::count(const Layout& layout, const std::set<std::string>
   return census;
 }
 
-bool Steward::broken(const Layout& layout, const Census& census) const {
+bool Steward::broken(const Layout& layout, const Census& census, const Rivalry& rivalry) const {
   const std::size_t expected =
       census.seated + (now() - era_seen_ < founding_limit + peers_.allowance() ? census.pending : 0);
-  return expected < layout.quorum() || peers_.rival_era() >= layout.era ||
+  return expected < layout.quorum() || rivalry.era >= layout.era ||
          (layout.etcd && now() - era_active_ > inactivity_limit + 2 * peers_.allowance());
 }
 
 void Steward::consider_handover(const Layout& layout) {
   const Waiver waiver = given_up();
-  if (waiver.lost.empty() && (!peers_.disputant().empty() || peers_.awaits_opponents())) return;
+  const Rivalry rivalry = peers_.rivalry();
+  if (waiver.lost.empty() && rivalry.contested) return;
   Census census = count(layout, waiver.lost);
   if (census.active || !census.silent.empty()) era_active_ = now();
   if (!census.silent.empty() || census.staying.empty() ||
@@ -150,7 +152,7 @@ void Steward::consider_handover(const Layout& layout) {
       layout.etcd && layout.era <= era_to_end_ && census.seated == layout.holders.size() &&
       std::ranges::all_of(census.views, [](const View& view) { return view.has_etcd && !view.leaving; });
   const bool optional = growing || renewing;
-  if (!optional && !broken(layout, census)) return;
+  if (!optional && !broken(layout, census, rivalry)) return;
 
   if (layout.holders.size() == 1 && others.empty()) {
     const bool expects_company = options_.start == Start::join || options_.expected_machines > 1;
@@ -164,10 +166,12 @@ void Steward::consider_handover(const Layout& layout) {
     if (!answer.value) return;
   }
   census = count(layout, waiver.lost);
-  if (peers_.layout().newer_than(layout) || (!optional && !broken(layout, census))) return;
+  if (peers_.layout().newer_than(layout) || (!optional && !broken(layout, census, rivalry))) return;
+  if (waiver.lost.empty() && peers_.rivalry().contested) return;
   const bool overridden =
       std::ranges::any_of(waiver.lost, [&](const auto& name) { return layout.find(name); });
   Handover plan{.old = layout,
+                .rival_era = rivalry.era,
                 .staying = census.staying,
                 .newcomers = newcomers,
                 .optional = optional,

@@ -40,7 +40,7 @@ class Steward {
   };
 
   [[nodiscard]] Census count(const Layout& layout, const std::set<std::string>& lost) const;
-  [[nodiscard]] bool broken(const Layout& layout, const Census& census) const;
+  [[nodiscard]] bool broken(const Layout& layout, const Census& census, const Rivalry& rivalry) const;
   [[nodiscard]] Waiver given_up() const;
   void withdraw_if_heard(const Layout& layout);
   void heal(const Layout& layout);
