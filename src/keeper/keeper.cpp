@@ -258,7 +258,9 @@ class Keeper {
     for (const std::string& key : keys) members_changed_ = members_changed_ || key.starts_with(member_prefix);
     // The file also tells `up` that the cluster has run, even if it stops before the next tick.
     if (members_changed_ && !std::exchange(has_remembered_peers_, true)) remember_peers();
-    if (const Json* const era = tree_.find(tainted_era_key)) catalog_.end_era(*era);
+    if (std::ranges::count(keys, tainted_era_key) > 0) {
+      if (const Json* const era = tree_.find(tainted_era_key)) catalog_.end_era(*era);
+    }
     if (std::ranges::count(keys, catalog_move_key) == 0) return;
     const Json* const move = tree_.find(catalog_move_key);
     catalog_.suggest(move == nullptr ? catalog::Move() : catalog::Move{move->at(0), move->at(1)});
@@ -376,7 +378,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
                   .identity = ClusterIdentity(dir, saved, tls),
                   .join_probe = JoinProbe(credentials),
                   .checkpoints = CheckpointStore(checkpoints)};
-  if (!config.join.empty() && !machine.joins_others()) machine.self.founds_at = config.join.front();
+  machine.self.founds_at = founds_at(machine);
   machine.self.kernel = kernel;
   if (config.launched) machine.self.launched_on = boost::asio::ip::host_name();
   machine.self.one_disk = config.one_disk;

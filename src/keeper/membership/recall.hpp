@@ -1,6 +1,6 @@
 // A coordinator's calls to machines that may be unable to find it.
 //
-// Every machine's --join names the founder first, and so does the founder's own. If it returns with an empty
+// The founder's --join names only itself, if it has one. If it returns with an empty
 // disk it knows no other address, and would wait to found a second cluster. So it is called while it is down
 // or forgotten. Any other may know only machines that have left since, so those that are down are called in
 // turn.
@@ -10,6 +10,10 @@
 #include "keeper/membership/tree.hpp"
 
 namespace troth::keeper {
+
+// For Member::founds_at. A founder with no --join gives NAME/ADDRESS, since only its name tells its first
+// command from one that founds another cluster there.
+[[nodiscard]] std::string founds_at(const Machine& machine);
 
 // For the loop's thread.
 class Recall {
@@ -23,11 +27,16 @@ class Recall {
   void tick_without_coordinator();
 
  private:
-  void call_if_due(const std::string& founder, bool even_if_forgotten);
+  // Runs `call` in the background, unless the last of that `key` still runs or asked for a longer pause.
+  void call_if_due(const std::string& key, std::function<Duration()> call);
   void call_next_absent(const NamedAddresses& dropped);
-  // These block.
+  // These block. A call returns the pause before the next.
+  [[nodiscard]] Duration call_founder(const std::string& founder, bool even_if_forgotten) const;
+  [[nodiscard]] Duration call_emptied(const std::string& founder) const;
+  [[nodiscard]] Duration call_absent(const std::string& name, const std::string& address) const;
+  [[nodiscard]] bool is_listed(const std::string& name, const std::string& address) const;
   [[nodiscard]] bool is_astray(const std::string& name, const std::string& address) const;
-  // It is `missed` if the cluster has a machine of its name at its address.
+  // It is `missed` if its name and address are those of a machine that the cluster wants back.
   void say_hello(Connection& keeper, bool forgotten, bool missed) const;
 
   Machine& machine_;
@@ -36,7 +45,6 @@ class Recall {
   std::map<std::string, std::atomic<Instant>> next_calls_;
   std::size_t dropped_turn_ = 0;
   std::string last_absent_;  // its key on the board
-  std::atomic<Instant> next_absent_{};
 };
 
 }  // namespace troth::keeper

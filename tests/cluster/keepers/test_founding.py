@@ -129,11 +129,14 @@ class RecallTest(KeeperCase):
         self.troth("forget", "m0")
         self.assert_rejoins(job)
 
-    def assert_lone_founder_rejoins(self, machines: int) -> None:
+    def found_alone(self, name: str) -> None:
+        own = ("--dir", self.folder("m0"), "--credentials", self.dir / "credentials", "--name", name)
+        self.succeed("keeper", *own, "--listen", FIRST, "--machines", 1, "--workers", 1, "--detach")
+
+    def lose_a_lone_founder(self, machines: int) -> str:
+        """Returns a job that is done."""
         self.succeed("credentials", self.dir / "credentials")
-        own = ("--dir", self.folder("m0"), "--credentials", self.dir / "credentials", "--name", "m0")
-        first_command = ("keeper", *own, "--listen", FIRST, "--machines", 1, "--workers", 1, "--detach")
-        self.succeed(*first_command)
+        self.found_alone("m0")
         for index in range(1, machines):
             self.keeper(index, machines=1)
         self.troth("ready", "--machines", machines)
@@ -142,9 +145,26 @@ class RecallTest(KeeperCase):
         self.kill_machines("m0")
         shutil.rmtree(self.folder("m0"))
         eventually("it is missed", lambda: machines == 2 or self.machine("m0")["state"] == "down")
-        self.succeed(*first_command)
+        return job
+
+    def assert_lone_founder_rejoins(self, machines: int, forgotten: bool = False) -> None:
+        job = self.lose_a_lone_founder(machines)
+        if forgotten:
+            self.troth("forget", "m0")
+        self.found_alone("m0")
         self.succeed("ready", "--dir", self.folder("m0"), "--machines", machines, "--timeout", 40)
         self.assertEqual(self.succeed("result", "--dir", self.folder("m0"), job), "hello\n")
+
+    def test_a_forgotten_founder_with_no_join_rejoins_with_its_first_command(self) -> None:
+        self.assert_lone_founder_rejoins(3, forgotten=True)
+
+    def test_a_keeper_of_another_name_founds_a_new_cluster_in_its_place(self) -> None:
+        self.lose_a_lone_founder(3)
+        self.troth("forget", "m0")
+        self.found_alone("new")
+        self.succeed("ready", "--dir", self.folder("m0"), "--machines", 1)
+        machines = json.loads(self.succeed("status", "--dir", self.folder("m0"), "--json"))["machines"]
+        self.assertEqual([each["name"] for each in machines], ["new"])
 
     def test_a_founder_that_began_alone_rejoins_with_its_first_command(self) -> None:
         self.assert_lone_founder_rejoins(3)
