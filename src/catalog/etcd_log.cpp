@@ -33,6 +33,9 @@ enum RecordType : std::uint8_t {
 constexpr std::size_t frame_unit = 8;
 constexpr std::size_t sector = 512;
 constexpr unsigned length_bits = 56;  // the byte above them is 0, or 0x80 plus the padding
+// etcd makes each file this long before it names it, and ends one only past this.
+constexpr std::uint64_t least_file_bytes = 64'000'000;
+constexpr std::size_t searched_bytes = 2 << 20;  // after a gap; more than the largest entry
 
 // Any of the messages above. None has more than one field of bytes.
 struct Message {
@@ -109,6 +112,40 @@ bool starts_intact(std::string_view frame, std::uint32_t checksum) {
          extend_checksum(checksum, frame.substr(0, words[5])) == words[3];
 }
 
+struct FrameSize {
+  explicit FrameSize(std::uint64_t heading)
+      : length(heading & ((std::uint64_t{1} << length_bits) - 1)),
+        padded(length + (heading >> length_bits) % frame_unit) {}
+
+  std::uint64_t length;
+  std::uint64_t padded;
+};
+
+// Where the frames go on after a gap at `start`, if they show that it had been synced, so that no crash made
+// it. etcd syncs after it has written entries and their state, so whatever follows those two came after a
+// sync.
+std::optional<std::size_t> find_end_of_synced_gap(const fs::path& file, std::size_t start) {
+  std::ifstream input(file, std::ios::binary);
+  std::string bytes(searched_bytes, '\0');
+  input.seekg(static_cast<std::streamoff>(start)).read(bytes.data(), searched_bytes);
+  std::optional<std::size_t> first;
+  bool has_entry = false;
+  bool has_state = false;
+  for (std::size_t place = 0; place + frame_unit <= bytes.size(); place += frame_unit) {
+    const FrameSize size(boost::endian::load_little_u64(reinterpret_cast<unsigned char*>(&bytes[place])));
+    const std::string_view rest = std::string_view(bytes).substr(place + frame_unit);
+    if (size.length == 0 || size.padded % frame_unit != 0 || size.padded > rest.size()) continue;
+    const std::uint64_t type = parse(rest.substr(0, size.length)).value_or(Message()).number[1];
+    if (type < entry_record || type > snapshot_record) continue;
+    if (has_state) return first;
+    if (!first) first = start + place;
+    has_entry = has_entry || type == entry_record;
+    has_state = has_entry && type == state_record;
+    place += size.padded;
+  }
+  return std::nullopt;
+}
+
 struct DamagedRecord {
   fs::path file;
   std::size_t start = 0;
@@ -134,10 +171,15 @@ bool scan(const fs::path& data_dir, const auto& visit, const OnDamage& on_damage
       if (heading == 0) {
         // Files are made full of zeros, so nothing can follow in the same sector.
         if (start % sector != 0 && input.peek() > 0) return false;
-        break;
+        const std::optional<std::size_t> next = find_end_of_synced_gap(file, start);
+        if (!next) break;
+        if (!on_damage) return false;
+        on_damage({file, start});
+        checksum.reset();
+        input.seekg(static_cast<std::streamoff>(*next));
+        continue;
       }
-      const std::uint64_t length = heading & ((std::uint64_t{1} << length_bits) - 1);
-      const std::uint64_t padded = length + (heading >> length_bits) % frame_unit;
+      const auto [length, padded] = FrameSize(heading);
       if (length > file_size || padded % frame_unit != 0) return false;
       frame.resize(padded);
       if (!input.read(frame.data(), static_cast<std::streamsize>(frame.size())))
@@ -145,7 +187,8 @@ bool scan(const fs::path& data_dir, const auto& visit, const OnDamage& on_damage
                !starts_intact(std::string_view(frame).substr(0, input.gcount()), checksum.value_or(0));
       // A length that is too great takes in the zeros after the log.
       const auto was_torn = [&] {
-        return is_torn(frame, start) && !starts_intact(frame, checksum.value_or(0));
+        return is_torn(frame, start) && !starts_intact(frame, checksum.value_or(0)) &&
+               !find_end_of_synced_gap(file, start + frame.size());
       };
       const auto record = parse(std::string_view(frame).substr(0, length));
       const auto data = record ? parse(record->bytes) : std::nullopt;
@@ -159,7 +202,7 @@ bool scan(const fs::path& data_dir, const auto& visit, const OnDamage& on_damage
       }
       checksum = stated;  // if that is the damage, the next record fails too, and the one after does not
     }
-    if (input.bad()) return false;
+    if (input.bad() || file_size < least_file_bytes) return false;
   }
   return true;
 }

@@ -6,6 +6,7 @@
 #include <map>
 #include <queue>
 
+#include "base/text.hpp"
 #include "catalog/checked_value.hpp"
 #include "security/credentials.hpp"
 
@@ -100,8 +101,13 @@ json range_request(const std::string& key, const std::string& end = "", std::int
   return {{"request_range", range}};
 }
 
-json pairs_in(const json& answer) {
-  return answer.at("responses").at(0).at("response_range").value("kvs", json::array());
+const json& range_in(const json& answer) { return answer.at("responses").at(0).at("response_range"); }
+
+json pairs_in(const json& answer) { return range_in(answer).value("kvs", json::array()); }
+
+// The member's latest, whichever was read.
+std::int64_t revision_in(const json& answer) {
+  return number_field(range_in(answer).at("header"), "revision");
 }
 
 }  // namespace
@@ -150,9 +156,9 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
       page_records_ = std::max(1, page_records_ / 2);
     if (reply.ok) favourite_ = choice = chosen;
     if (reply.ok || !reply.maybe_delivered) --unanswered;
-    if (!reply.ok && place_.on_failure) place_.on_failure(reply.body.substr(0, 200));
+    if (!reply.ok && place_.on_failure) place_.on_failure(std::string(clip(reply.body, 200)));
     const std::scoped_lock lock(mutex_);
-    last_failure_ = reply.ok ? "" : reply.body.substr(0, 200);
+    last_failure_ = reply.ok ? "" : std::string(clip(reply.body, 200));
     if (accepted) {
       usual_time_ = (7 * usual_time_.load() + std::min<Duration>(now() - began, patience)) / 8;
       break;
@@ -183,19 +189,15 @@ std::optional<EtcdStore::Page> EtcdStore::read_page(const std::string& from, con
   };
   const auto accept = [&](const json& answer, const std::string& endpoint) {
     if (!answer.value("succeeded", false)) return false;
-    const json& range = answer.at("responses").at(0).at("response_range");
     const json pairs = pairs_in(answer);
-    const auto version_of = [&](const json& pair) {
-      return place_.version_base + static_cast<Version>(number_field(pair, "mod_revision"));
-    };
-    if (!pinned) revision = number_field(range.at("header"), "revision");
+    if (!pinned) revision = revision_in(answer);
     if (!page.records.empty() && pairs.size() != page.records.size()) return false;
     page.records.resize(pairs.size());
     for (std::size_t index = 0; const json& pair : pairs) {
       std::optional<Record>& record = page.records[index++];
       if (record) continue;
       const std::string key = bytes_field(pair, "key");
-      const bool is_past = number_field(pair, "mod_revision") <= number_field(range.at("header"), "revision");
+      const bool is_past = number_field(pair, "mod_revision") <= revision_in(answer);
       if (std::optional<std::string> value = value_of(pair); value && is_past) {
         record = {key.substr(place_.records.size()), std::move(*value), version_of(pair)};
       } else if (place_.set_aside) {
@@ -208,15 +210,65 @@ std::optional<EtcdStore::Page> EtcdStore::read_page(const std::string& from, con
       if (pinned) throw std::runtime_error("a record is damaged in the etcd at " + endpoint);
       return true;  // other tries that are under way read other revisions, so their records cannot fill in
     }
-    if (range.value("more", false)) {
+    if (range_in(answer).value("more", false)) {
       const std::optional<Record>& last = page.records.back();
       page.next = (last ? place_.records + last->key : bytes_field(pairs.back(), "key")) + '\0';
     }
+    page.source = endpoint;
     return whole = true;
   };
   persist(compose, accept, deadline);
   if (!whole && !std::exchange(pinned, true) && !page.damaged.empty()) persist(compose, accept, deadline);
   return whole ? std::optional(std::move(page)) : std::nullopt;
+}
+
+Version EtcdStore::version_of(const json& pair) const {
+  return place_.version_base + static_cast<Version>(number_field(pair, "mod_revision"));
+}
+
+EtcdStore::Stamps EtcdStore::stamps_of(const Page& page) const {
+  Stamps stamps;
+  for (const std::optional<Record>& record : page.records) {
+    if (record) stamps.emplace_back(place_.records + record->key, record->version);
+  }
+  if (!page.next.empty()) stamps.emplace_back();
+  return stamps;
+}
+
+EtcdStore::Stamps EtcdStore::stamps_in(const json& answer) const {
+  Stamps stamps;
+  for (const json& pair : pairs_in(answer)) stamps.emplace_back(bytes_field(pair, "key"), version_of(pair));
+  if (range_in(answer).value("more", false)) stamps.emplace_back();
+  return stamps;
+}
+
+std::optional<EtcdStore::Page> EtcdStore::read_agreed_page(const std::string& from, const std::string& end,
+                                                           std::int64_t& revision, Instant deadline) {
+  std::map<std::string, Stamps> claims;  // about `revision`
+  do {
+    const std::int64_t wanted = revision;
+    std::optional<Page> page = read_page(from, end, revision, deadline);
+    if (!page) break;
+    const Stamps stamps = claims[page->source] = stamps_of(*page);
+    json request = range_request(from, end, wanted, std::max(1, static_cast<int>(page->records.size())));
+    request.front()["keys_only"] = true;
+    if (wanted != 0) {
+      if (confirm(claims, page->source, request, &EtcdStore::stamps_in, deadline) == stamps) return page;
+      continue;
+    }
+    // A member that has skipped a write is right about its own revision, so the second reads its latest too.
+    // It is asked later, so if it is behind, one of the two is wrong and a third is not.
+    for (const std::int64_t first = revision;
+         claims.size() == 1 || (claims.size() == 2 && revision < first);) {
+      const std::optional<Testimony> other = ask_another(claims, request, &EtcdStore::stamps_in, deadline);
+      if (!other) return std::nullopt;
+      revision = revision_in(other->answer);
+      page->source = other->endpoint;
+      if (claims.at(other->endpoint) == stamps && (page->next.empty() || revision == first)) return page;
+    }
+    std::erase_if(claims, [&](const auto& claim) { return claim.first != page->source; });
+  } while (now() < deadline);
+  return std::nullopt;
 }
 
 void EtcdStore::mend(const Record& sound, const std::string& endpoint, Instant deadline) {
@@ -232,7 +284,8 @@ Listing EtcdStore::read(const std::string& key, bool as_prefix, Instant deadline
   std::int64_t revision = 0;
   std::string from = place_.records + key;
   do {
-    std::optional<Page> page = read_page(from, end, revision, deadline);
+    std::optional<Page> page = place_.confirms ? read_agreed_page(from, end, revision, deadline)
+                                               : read_page(from, end, revision, deadline);
     if (!page) return {};
     for (const auto& [index, endpoint] : page->damaged)
       mend(page->records[index].value(), endpoint, deadline);
@@ -273,34 +326,45 @@ EtcdStore::Verdict EtcdStore::verdict_in(const json& answer) const {
   return {value_of(pairs.at(0)).value(), number_field(pairs.at(0), "mod_revision")};
 }
 
-std::optional<EtcdStore::Verdict> EtcdStore::confirm(const std::string& key, const Verdict& verdict,
-                                                     const std::string& endpoint, Instant deadline) {
-  std::map<std::string, Verdict> verdicts{{endpoint, verdict}};
-  std::optional<Verdict> agreed;
-  std::string witness;
+template <class Claim>
+std::optional<EtcdStore::Testimony> EtcdStore::ask_another(std::map<std::string, Claim>& claims,
+                                                           const json& request,
+                                                           Claim (EtcdStore::*claim_in)(const json&) const,
+                                                           Instant deadline) {
   EtcdStore others(network_, {.endpoints = [&](bool repeat) {
                      std::vector<std::string> unheard = place_.endpoints(repeat);
-                     std::erase_if(unheard, [&](const std::string& each) { return verdicts.contains(each); });
+                     std::erase_if(unheard, [&](const std::string& each) { return claims.contains(each); });
                      return unheard;
                    }});
   others.usual_time_ = usual_time_.load();
   others.favourite_ = witness_.load();
+  std::optional<Testimony> testimony;
   const auto accept = [&](const json& answer, const std::string& from) {
-    const Verdict theirs = verdict_in(answer);
-    verdicts.erase(from);
-    if (std::ranges::any_of(verdicts, [&](const auto& each) { return each.second == theirs; }))
-      agreed = theirs;
-    verdicts[witness = from] = theirs;
-    return agreed.has_value();
+    claims.emplace(from, (this->*claim_in)(answer));
+    testimony = {from, answer};
+    return true;
   };
-  others.persist([&] { return json{{"success", json::array({range_request(key)})}}; }, accept, deadline);
+  others.persist([&] { return json{{"success", json::array({request})}}; }, accept, deadline);
   witness_ = others.favourite_.load();
-  if (agreed && agreed != verdict) {
-    const std::vector<std::string> endpoints = place_.endpoints(false);
-    favourite_ = static_cast<std::size_t>(std::ranges::find(endpoints, witness) - endpoints.begin());
-    if (place_.log) place_.log("the etcd at " + endpoint + " has been outvoted on a write");
-  }
-  return agreed;
+  return testimony;
+}
+
+template <class Claim>
+std::optional<Claim> EtcdStore::confirm(std::map<std::string, Claim> claims, const std::string& endpoint,
+                                        const json& request, Claim (EtcdStore::*claim_in)(const json&) const,
+                                        Instant deadline) {
+  do {
+    for (const auto& [witness, claim] : claims) {
+      if (std::ranges::count(claims, claim, &std::pair<const std::string, Claim>::second) < 2) continue;
+      if (claim != claims.at(endpoint)) {
+        const std::vector<std::string> endpoints = place_.endpoints(false);
+        favourite_ = static_cast<std::size_t>(std::ranges::find(endpoints, witness) - endpoints.begin());
+        if (place_.log) place_.log("the etcd at " + endpoint + " has been outvoted");
+      }
+      return claim;
+    }
+  } while (ask_another(claims, request, claim_in, deadline));
+  return std::nullopt;
 }
 
 Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
@@ -330,7 +394,8 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
       persist([&] { return compose_commit(transaction, receipt, nonce); }, accept, deadline);
   Outcome outcome{unanswered || verdict ? Status::unknown : Status::unavailable};
   if (verdict && place_.confirms && !(is_plain && verdict->value.ends_with('+')))
-    verdict = confirm(receipt.key, *verdict, judge, deadline);
+    verdict = confirm<Verdict>({{judge, *verdict}}, judge, range_request(receipt.key), &EtcdStore::verdict_in,
+                               deadline);
   if (verdict) receipt.revision = verdict->revision;
   if (verdict && verdict->value == nonce + "-") outcome = {Status::conflict};
   if (verdict && verdict->value == nonce + "+") {

@@ -10,11 +10,13 @@
 //
 // A revision has no checksum, and a member in which one is damaged judges conditions on it unlike the others.
 // So one member's word settles only a success whose conditions are on what this store itself last wrote.
-// Any other outcome is the one that two members have in the receipt.
+// Any other outcome is the one that two members have in the receipt, and a read gives only keys and revisions
+// that two have.
 #pragma once
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 
 #include "catalog/network.hpp"
@@ -73,20 +75,34 @@ class EtcdStore final : public Backend {
     bool operator==(const Verdict&) const = default;
   };
 
+  struct Testimony {
+    std::string endpoint;
+    json answer;
+  };
+
   // Whether an answer, from that endpoint, settles the call.
   using Accept = std::function<bool(const json& answer, const std::string& endpoint)>;
 
   // Sends compose() until accept(answer) or the deadline. Returns whether a try went unanswered.
   bool persist(const std::function<json()>& compose, const Accept& accept, Instant deadline);
+  using Stamps = std::vector<std::pair<std::string, Version>>;  // whole keys
   // The records from `from`, as far as one answer goes.
   struct Page {
     std::vector<std::optional<Record>> records;  // none where every member so far had damage
     std::map<std::size_t, std::string> damaged;  // by position, the endpoint that had it
     std::string next;                            // where the next page begins, or ""
+    std::string source;                          // the endpoint that answered last
   };
   // `revision` is 0 for the latest, and is set to the one that was read.
   [[nodiscard]] std::optional<Page> read_page(const std::string& from, const std::string& end,
                                               std::int64_t& revision, Instant deadline);
+  // The same, on the word of two members.
+  [[nodiscard]] std::optional<Page> read_agreed_page(const std::string& from, const std::string& end,
+                                                     std::int64_t& revision, Instant deadline);
+  // Those of a page that has a next end with an empty one.
+  [[nodiscard]] Stamps stamps_of(const Page& page) const;
+  [[nodiscard]] Stamps stamps_in(const json& answer) const;
+  [[nodiscard]] Version version_of(const json& pair) const;
   void mend(const Record& sound, const std::string& endpoint, Instant deadline);
   // Of one of etcd's pairs. None if it is damaged.
   [[nodiscard]] std::optional<std::string> value_of(const json& pair) const;
@@ -94,9 +110,19 @@ class EtcdStore final : public Backend {
   [[nodiscard]] json compose_commit(const Transaction& transaction, const Receipt& receipt,
                                     const std::string& nonce) const;
   [[nodiscard]] Verdict verdict_in(const json& answer) const;  // throws if it is damaged
-  // `verdict` is that of `endpoint`. None unless two members agree by the deadline.
-  [[nodiscard]] std::optional<Verdict> confirm(const std::string& key, const Verdict& verdict,
-                                               const std::string& endpoint, Instant deadline);
+  // Adds to `claims`, by endpoint, what `claim_in` makes of one more member's answer to `request`. None at
+  // the deadline.
+  template <class Claim>
+  [[nodiscard]] std::optional<Testimony> ask_another(std::map<std::string, Claim>& claims,
+                                                     const json& request,
+                                                     Claim (EtcdStore::*claim_in)(const json&) const,
+                                                     Instant deadline);
+  // Asks until two claims are the same. Later calls avoid `endpoint` if it has made another.
+  template <class Claim>
+  [[nodiscard]] std::optional<Claim> confirm(std::map<std::string, Claim> claims, const std::string& endpoint,
+                                             const json& request,
+                                             Claim (EtcdStore::*claim_in)(const json&) const,
+                                             Instant deadline);
   Receipt borrow_receipt();
 
   Network& network_;

@@ -193,6 +193,7 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
     if (origin == nullptr || each.era == 0) continue;
     each.era = origin->era;
     each.position = {};
+    each.applied = 0;
   }
   Fetched fetched = fetch_newest(sealed, peers, plan.overridden);
   const Copy& copy = fetched.copy;
@@ -206,7 +207,10 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
     if (seated != nullptr && each.unused_seats.contains(seated->seat)) continue;
     const bool lost_its_log =
         copy.layout.revision > 0 && each.progress() == std::pair(copy.layout.era, LogPosition());
-    if (each.era == 0 || may_be_newer || lost_its_log || each.progress() > newest.progress())
+    // A crash can leave a database ahead of its own log, but not of the newest.
+    const bool lost_its_end =
+        std::pair(each.era, each.applied) > std::pair(newest.era, newest.position.second);
+    if (each.era == 0 || may_be_newer || lost_its_log || lost_its_end || each.progress() > newest.progress())
       empty_handed.push_back(each.offer.machine);
   }
   if (std::pair(copy.layout.era, copy.layout.revision) > std::pair(plan.old.era, plan.old.revision)) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/whole_file.hpp"
+#include "catalog/etcd_database.hpp"
 #include "catalog/fork.hpp"
 
 namespace troth::catalog {
@@ -191,6 +192,7 @@ Inventory Replica::take_inventory() {
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
                                          : LogPosition{0, copy->table.version};
   inventory.cut_short = copy->layout.etcd && is_log_damaged(launcher_.data_dir(copy->seat));
+  if (copy->layout.etcd) inventory.applied = last_applied_index(launcher_.data_dir(copy->seat));
   if (inventory.cut_short) {
     inventory.reached = read_position_past_damage(launcher_.data_dir(copy->seat)).value_or(inventory.reached);
     inventory.damaged_entries = find_damaged_entries(launcher_.data_dir(copy->seat));

@@ -24,6 +24,7 @@ struct Inventory {
   bool cut_short = false;              // by damage, so the position is no proof that it held nothing newer
   LogPosition reached{UINT64_MAX, 0};  // if it is cut short: where it would have ended, if that can be told
   std::set<std::uint64_t> damaged_entries;  // and their likely indexes
+  std::uint64_t applied = 0;                // the last index that its database has, which a quorum had synced
   std::uintmax_t bytes = 0;                 // of its records on the disk
   // If it has no copy: those that it offered, and is known not to have taken.
   std::set<std::string> unused_seats;
@@ -32,7 +33,8 @@ struct Inventory {
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
-                                                reached, damaged_entries, bytes, unused_seats, layout)
+                                                reached, damaged_entries, applied, bytes, unused_seats,
+                                                layout)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.

@@ -5,6 +5,7 @@
 #include <regex>
 #include <thread>
 
+#include "base/text.hpp"
 #include "base/whole_file.hpp"
 #include "catalog/etcd_version.hpp"
 
@@ -76,7 +77,7 @@ SiteSurvey survey_site(Network& network, const std::vector<std::string>& urls, I
   for (const Reply& reply : network.call(std::move(requests), deadline)) {
     const json status = json::parse(reply.body, nullptr, false);
     if (!reply.ok || !status.is_object()) {
-      survey.silence = std::string(no_answer) + reply.body.substr(0, 200);
+      survey.silence = std::string(no_answer) + std::string(clip(reply.body, 200));
       continue;
     }
     answered = true;

@@ -4,7 +4,7 @@ add_executable(catalog_machine machine.cpp)
 target_link_libraries(catalog_machine PRIVATE troth_catalog)
 set_target_properties(catalog_machine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite IN ITEMS databases files etcd.WithAQuorum etcd.WithoutAQuorum forks moving upkeep)
+foreach(suite IN ITEMS databases files etcd.WithAQuorum etcd.WithoutAQuorum forks logs moving upkeep)
   add_test(NAME catalog_${suite} COMMAND ${Python3_EXECUTABLE} -B -m unittest -v test_${suite}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(catalog_${suite} PROPERTIES TIMEOUT 900

@@ -16,7 +16,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
-from later_etcd import applied_index, logged_index
+from later_etcd import applied_index, logged_indexes
 
 Message = dict[str, Any]
 PATIENCE_SECONDS = 60
@@ -231,11 +231,17 @@ class ClusterTest(unittest.TestCase):
         wait_until(lambda: all(map(settled, holders)), f"the catalog is {expected}")
 
     def await_in_databases(self, text: str) -> None:
-        """The text is in the file before its transaction is committed there, for as long as a sync takes."""
+        """The text is in the file before its transaction is committed there, for as long as a sync takes.
+
+        A write that was sent twice is logged twice, and the database does not note the one that changes nothing.
+        """
         for machine in self.machines:
             await_in_log(machine, text)
             (folder,) = machine.dir.glob("etcd-*")
-            wait_until(lambda: 0 < logged_index(folder, text.encode()) <= applied_index(folder), "it is stored")
+            wait_until(lambda: text.encode() in (folder / "member/snap/db").read_bytes(), "it is written")
+            wait_until(
+                lambda: 0 < min(logged_indexes(folder, text.encode()), default=0) <= applied_index(folder), "it is stored"
+            )
 
     def assert_stalled(self, machine: Machine, reason: str) -> None:
         wait_until(lambda: reason in machine.health()["problem"], f"{machine.name} says '{reason}'")

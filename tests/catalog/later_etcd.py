@@ -24,15 +24,15 @@ def numbers_in(record: bytes) -> list[int]:
     return numbers
 
 
-def logged_index(data_dir: Path, text: bytes = b"") -> int:
-    """Of the last entry in the log's last file that has the text, or 0."""
-    index = 0
+def logged_indexes(data_dir: Path, text: bytes = b"") -> list[int]:
+    """Of the entries in the log's last file that have the text."""
+    indexes = []
     with max(data_dir.glob("member/wal/*.wal")).open("rb") as frames:
         while length := int.from_bytes(frames.read(8)[:7], "little"):
             record = frames.read((length + 7) // 8 * 8)
             if record.startswith(b"\x08\x02") and text in record:
-                index = numbers_in(record)[11]
-    return index
+                indexes.append(numbers_in(record)[11])
+    return indexes
 
 
 def main(words: list[str]) -> None:
@@ -41,7 +41,7 @@ def main(words: list[str]) -> None:
     if any(word.startswith("--experimental-") for word in words):
         sys.exit("flag provided but not defined")
     (data_dir,) = (Path(word.partition("=")[2]) for word in words if word.startswith("--data-dir="))
-    if "--force-new-cluster" in words and applied_index(data_dir) > logged_index(data_dir):
+    if "--force-new-cluster" in words and applied_index(data_dir) > [0, *logged_indexes(data_dir)][-1]:
         sys.exit("panic: the commit index is out of range")
     os.execvp("etcd", ["etcd", *(word.replace("--peer-skip", "--experimental-peer-skip") for word in words)])
 

@@ -23,38 +23,49 @@ def without_last_revision(database: bytes) -> bytes:
     return bytes(contents)
 
 
+def shift_revisions(database: Path, key: bytes, change: int) -> None:
+    with database.open("r+b") as file:
+        revisions = list(re.finditer(key + rb"\x10.\x18(.)", file.read(), re.S))
+        assert revisions
+        for found in revisions:
+            file.seek(found.start(1))
+            file.write(bytes([found[1][0] + change]))
+
+
 class WhileRunning(ClusterTest):
-    def test_a_member_with_a_wrong_revision_is_outvoted_and_replaced(self) -> None:
-        first, second, _ = self.start_cluster(3)
+    """A machine asks its own member first, and later the one that last answered it."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.writer, _, self.reader = self.start_cluster(3)
         self.wait_for_holders("etcd", self.machines)
         for _ in range(2):
-            second.put("job a", "old")
-        second.put("job b")
-        databases = [next(each.dir.glob("etcd-*/member/snap/db")) for each in self.machines]
+            self.writer.put("job a", "old")
+        self.writer.put("job b")
         self.await_in_databases("job b")
+        self.databases = [next(each.dir.glob("etcd-*/member/snap/db")) for each in self.machines]
 
-        def shift_revisions(database: Path, change: int) -> None:
-            with database.open("r+b") as file:
-                for found in re.finditer(rb"/job a\x10.\x18(.)", file.read(), re.S):
-                    file.seek(found.start(1))
-                    file.write(bytes([found[1][0] + change]))
-
-        def version_on(machine: Machine) -> int:
-            return int(machine.list("job a")["records"][0]["version"])
-
-        # A machine asks the member that last answered it, which need not be its own.
-        right = version_on(first)
-        for database in databases:
-            shift_revisions(database, -1)
-            if (wrong := version_on(first)) != right:
-                break
-            shift_revisions(database, 1)
-        self.assertNotEqual(wrong, right)
-        self.assertEqual(first.commit({"job a": wrong}, {"job a": "lost"}, 30)["status"], Status.CONFLICT)
-        self.assertEqual(first.commit({"job a": version_on(first)}, {"job a": "new"}, 30)["status"], Status.OK)
-        wait_until(lambda: not database.exists(), "it is replaced")
+    def test_a_member_with_a_wrong_revision_is_outvoted_and_replaced(self) -> None:
+        right = self.writer.list("job a")["records"][0]["version"]
+        shift_revisions(self.databases[2], b"/job a", -1)
+        self.assertEqual(self.reader.commit({"job a": right - 1}, {"job a": "lost"}, 30)["status"], Status.CONFLICT)
+        self.assertEqual(self.reader.commit({"job a": right}, {"job a": "new"}, 30)["status"], Status.OK)
+        wait_until(lambda: not self.databases[2].exists(), "it is replaced")
         for machine in self.machines:
             self.assertEqual(machine.list("job a")["records"][0]["value"], "new")
+
+    def test_a_member_with_a_damaged_revision_gives_no_old_version(self) -> None:
+        right = self.reader.list("job a")["records"]
+        for database in self.databases:
+            shift_revisions(database, b"/job a", -1)
+            self.assertEqual(self.reader.list("job a")["records"], right)
+            shift_revisions(database, b"/job a", 1)
+
+    def test_a_member_that_has_skipped_a_write_gives_no_old_records(self) -> None:
+        shift_revisions(self.databases[2], b"/receipts/keeper/m0/0", -1)
+        self.assertEqual(self.writer.commit({}, {"job a": "new", "job b": None}, 30)["status"], Status.OK)
+        records = self.reader.list("job")["records"]
+        self.assertEqual({each["key"]: each["value"] for each in records}, {"job 0": "", "job a": "new"})
 
 
 class WellFormedDamage(ClusterTest):

@@ -404,13 +404,6 @@ class WithoutAQuorum(ClusterTest):
             machine.start("resume")
         self.assert_stalled(machines[0], "troth forget m0 m1")
 
-    def test_a_write_that_a_crash_tore_in_every_log_needs_no_operator(self) -> None:
-        machines = self.stop_with_a_long_write_in_every_log()
-        self.spoil_write(machines, "job 1", lambda place: (place // 512 * 512 + 1024, bytes(512)))
-        for machine in machines:
-            machine.start("resume")
-        self.assertEqual(machines[0].keys() - {"job 1"}, {"job 0"})  # etcd's database may have the torn write
-
     def test_writes_that_one_database_hides_are_taken_from_the_others(self) -> None:
         machines = self.start_cluster(3)
         expected = {"job 0"}
