@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "base/whole_file.hpp"
+#include "catalog/reserve.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -69,8 +70,10 @@ void CopyFile::save(const Copy& copy) const {
   const json contents = copy;
   // A spare must never stand in for a copy of a later era.
   if (!is_lone(copy) && std::filesystem::remove(spare_.path())) sync_name(path());
-  file_.save(contents);
-  if (is_lone(copy)) spare_.save(contents);
+  replace_with_reserve(path(), [&] {
+    file_.save(contents);
+    if (is_lone(copy)) spare_.save(contents);
+  });
 }
 
 bool CopyFile::mend(const Copy& copy) const {

@@ -5,6 +5,7 @@
 #include "base/whole_file.hpp"
 #include "catalog/etcd_database.hpp"
 #include "catalog/fork.hpp"
+#include "catalog/reserve.hpp"
 
 namespace troth::catalog {
 namespace {
@@ -113,6 +114,7 @@ void Replica::mend() {
   if (!lock) return;
   drop_if_replaced();
   mend_file();
+  if (etcd_) reserve_for_database(launcher_.data_dir(view().seat));
 }
 
 // A full disk cannot note the new layout, so after a restart its copy would pass for one of the last era.

@@ -104,6 +104,9 @@ class OwnCatalog {
   [[nodiscard]] std::string contact() const { return port_.endpoint(); }
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const { return replica_.etcd_ports(); }
   Peers& peers() { return peers_; }
+  [[nodiscard]] std::string last_contact_of(const std::string& machine) const {
+    return notebook_.page().contacts[machine];
+  }
 
   void end_era(std::uint64_t era) { steward_.end_era(era); }
 
@@ -333,6 +336,10 @@ bool Service::has_holder(const std::string& machine, const std::string& contact)
   const Layout layout = parts_->own ? parts_->own->peers().layout() : Layout{};
   const Holder* holder = layout.find(machine);
   return holder != nullptr && holder->contact == contact;
+}
+
+std::string Service::last_contact_of(const std::string& machine) const {
+  return parts_->own ? parts_->own->last_contact_of(machine) : "";
 }
 
 std::string Service::give_up_on(const std::vector<std::string>& lost, bool force) {

@@ -149,6 +149,8 @@ class Service {
   [[nodiscard]] Health health() const;
   // Whether `machine` is one of Health::holders, and had that contact() when it became one.
   [[nodiscard]] bool has_holder(const std::string& machine, const std::string& contact) const;
+  // The contact() that `machine` had when this one last heard it, or "".
+  [[nodiscard]] std::string last_contact_of(const std::string& machine) const;
 
   // The operator's override: the `lost` machines' disks will never return, so rebuild without them.
   // Writes that only they had are lost. Any live machine may be told. Without `force`, nothing is rebuilt

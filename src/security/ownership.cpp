@@ -50,6 +50,15 @@ void require_guarded_way(const fs::path& folder) {
   }
 }
 
+// A folder that is in use may be a project's too, so its group may still add to it.
+void keep_from_group(const fs::path& folder) {
+  const struct stat state = state_of(folder, ::stat);
+  if (state.st_uid != ::geteuid() || (state.st_mode & (S_IWGRP | S_ISVTX)) != S_IWGRP) return;
+  // Some file systems have no modes.
+  (void)::chmod(folder.c_str(),
+                fs::is_empty(folder) ? state.st_mode & ~mode_t{S_IWGRP} : state.st_mode | S_ISVTX);
+}
+
 }  // namespace
 
 void require_own(const fs::path& path) {
@@ -63,6 +72,7 @@ void require_guarded(const fs::path& folder) {
   require_own(folder);
   require_guarded_way(fs::absolute(folder));
   require_guarded_way(fs::canonical(folder));
+  keep_from_group(folder);
 }
 
 }  // namespace troth::security

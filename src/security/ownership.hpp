@@ -10,6 +10,7 @@ namespace troth::security {
 void require_own(const std::filesystem::path& path);
 
 // The same, and also if every account could replace a folder on the way to it.
+// It takes from the folder's group the right to replace what is in it.
 void require_guarded(const std::filesystem::path& folder);
 
 }  // namespace troth::security

@@ -14,3 +14,4 @@ endforeach()
 
 troth_cluster_test(catalog_slow_link test_slow_link.py)
 set_property(TEST catalog_slow_link APPEND PROPERTY ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
+troth_cluster_test(catalog_full_disks test_full_disks.py FullDisks)

@@ -5,6 +5,7 @@ import datetime
 import hashlib
 import json
 import pathlib
+import re
 import shutil
 import ssl
 import tarfile
@@ -391,6 +392,40 @@ class ReleasesTest(ReleaseCase):
         self.assert_m1_rejoins()
         self.assertTrue(held)
         self.assertEqual({name: (self.folder("m1") / "before-rejoining" / name).read_bytes() for name in held}, held)
+
+    def test_a_holder_with_one_fixed_port_and_no_files_is_known_by_its_catalogs_port(self) -> None:
+        old = self.outdate_m1()
+        self.troth("up")
+        self.kill_machines("m1")
+        self.restore_m1(old)
+        shutil.rmtree(self.folder("m1") / "kept")
+        address = (self.folder("m1") / "address").read_text().strip()
+        self.succeed("keeper", "--dir", self.folder("m1"), "--listen", address, "--detach")
+        self.assert_m1_rejoins()
+
+    def test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address(self) -> None:
+        self.unpack(test_releases.HERE / "0.2.0/2.tar.xz")
+        ours, theirs = self.dir, self.scratch / "cluster"
+        with tarfile.open(test_releases.HERE / "0.2.0/3.tar.xz") as packed:
+            packed.extractall(self.scratch)
+        shutil.copytree(ours / "credentials", theirs / "credentials")
+        addresses = {name: (self.folder(name) / "address").read_text().strip() for name in ("m0", "m1")}
+        self.dir = theirs
+        self.give_credentials()
+        self.troth("up")
+        self.troth("down")
+        for name in ("m0", "m1", "m2"):
+            place = ("--listen", addresses[name]) if name in addresses else ()
+            self.succeed("keeper", "--dir", self.folder(name), *place, "--detach")
+        self.troth("ready", "--machines", 3)
+        self.kill_machines("m1")
+        self.troth("result", "short")
+
+        self.dir = ours
+        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        log = self.folder("m1") / "keeper.log"
+        met = eventually("they have met", lambda: re.search("another cluster|rejoining", log.read_text()))
+        self.assertEqual(met and met[0], "another cluster", "it has joined the other cluster")
 
     def test_clusters_in_two_sites_etcds_keep_apart(self) -> None:
         ours, theirs = SiteEtcd(self, 7100).options, SiteEtcd(self, 7200).options

@@ -68,13 +68,16 @@ bool rejoin_through(const std::string& address, Machine& machine, const catalog:
   const Config& config = machine.config;
   const bool fixed_port = config.ports.first != 0 || parse_endpoint(config.listen).port != 0;
   const Names holders = catalog.health().holders;
-  if (files.empty() && fixed_port && std::ranges::count(holders, machine.self.name) > 0) return false;
+  const bool needs_contact =
+      files.empty() && fixed_port && std::ranges::count(holders, machine.self.name) > 0;
   const std::string contact = config.ports.first == 0 ? catalog.contact() : "";
+  if (needs_contact && contact.empty()) return false;
   try {
     const Json answer = Connection(machine.tls, address, 2 * catalog_patience)
                             .call("rejoin", {{"name", machine.self.name},
                                              {"address", machine.self.address},
                                              {"contact", contact},
+                                             {"needs_contact", needs_contact},
                                              {"files", files}});
     const std::string id = answer.at("cluster");
     set_aside_files(machine.dir());
@@ -91,6 +94,11 @@ bool recognizes(const Json& request, const std::string& own_id, catalog::Service
     return false;
   // The catalog may be unable to open without this one. Its port was drawn at random.
   if (catalog.has_holder(request.at("name"), request.at("contact"))) return true;
+  // A machine keeps that port, so one with another is a namesake.
+  const std::string contact = request.at("contact");
+  const std::string known = catalog.last_contact_of(request.at("name"));
+  if (!contact.empty() && contact != known && (!known.empty() || request.value("needs_contact", false)))
+    return false;
   catalog::Store& store = catalog.store();
   const std::string members = store.get(members_key, catalog_patience).record.value;
   if (members.empty() ||

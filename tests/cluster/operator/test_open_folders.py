@@ -26,3 +26,11 @@ class OpenFolderTest(ClusterTest):
         self.up()
         self.wait(self.submit())
         self.assertEqual(self.succeed("run", "--workers", 1, "--disk", "new/disk", *self.scripted()), "hello\n")
+
+    def test_the_group_of_a_clusters_folder_cannot_replace_what_is_in_it(self) -> None:
+        self.dir.mkdir(parents=True)
+        for expected in (0o2755, 0o3775):  # it is empty only the first time
+            self.dir.chmod(0o2775)
+            self.up()
+            self.assertEqual(self.dir.stat().st_mode & 0o7777, expected)
+            self.troth("down")
