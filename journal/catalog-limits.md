@@ -5,7 +5,7 @@ Each of these breaks the letter of a guarantee. In each, two histories look the 
 ## Every disk that saw a write goes back in time
 
 Let a write be synced on A and B, and let both be restored to copies from just before it while all machines are off. Every bit in the cluster is then as in a history where the power failed before the write, and that history must open.
-A log that is cut short or zeroed at its end is the same, since a crash leaves that. Only a witness outside those disks could tell, and a third machine that saw the write is already used as one. A lone machine's second file and the mark for a site's etcd add witnesses where they are cheap.
+A log whose very last writes are zeroed is the same, since a crash leaves that. [Other losses in a log show](bugs/lost-log-entries-passed-for-a-crash.md). Only a witness outside those disks could tell, and a third machine that saw the write is already used as one. A lone machine's second file and the mark for a site's etcd add witnesses where they are cheap.
 
 ## A machine restored to when it was alone, while the others cannot reach it
 

@@ -9,4 +9,4 @@
   A keeper that opened everything through a descriptor would be safe there, but it hands paths to etcd and to its nodes. That was not built.
 - **What failed.** The first fix also refused a cluster's folder that its group can write to, and a folder above that another account had made in a place like /tmp.
   A model testing it found ordinary set-ups refused: `umask 002` with a shared group, a colleague's project under a sticky scratch folder, and any user namespace, where root shows as a stranger.
-  Those two checks were [taken out](../../experiments/stricter-folders.patch), so both holes remain.
+  Those two checks were [taken out](../../experiments/stricter-folders.patch). The first hole was [narrowed later](group-could-replace-credentials.md).

@@ -7,4 +7,4 @@
 - **Test.** tests/catalog/test_databases.py, `WhileRunning`.
 - **Weighed.** Confirming every write would double the round trips of a coordinator. etcd's own check raises an alarm that stops all members.
 - **Cost.** One more read for an election or a conflict, and a list of keys from two members every 30 s.
-- **Left.** Until it is replaced, that member may answer reads with old records. A catalog of two members that differ waits for a restart. A site's etcd is not checked.
+- **Left.** Reads were [mended later](old-records-from-one-member.md). A catalog of two members that differ waits for a restart. A site's etcd is not checked.

@@ -10,5 +10,9 @@
 
 **Cost.** That room, until the operator deletes the folder.
 
-**Left.** The wrong guess itself, which tests/open/test_catalog_disks.py shows. The machine's own cluster then lacks it, and may wait for it. No file is lost: besides those links, the other cluster now
+**Second fix.** The disks do hold more. Without `--ports` a catalog's port is drawn at random and kept, and the other machines note it. A keeper whose port is not the noted one is now refused,
+and a former holder with `--listen` and no files is taken in if it is. The tests are `test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address` and the one before it.
+A keeper that missed an era and also finds its port taken now needs the operator.
+
+**Left.** With `--ports`, both clusters take the same ports, so the wrong guess remains. The machine's own cluster then lacks it, and may wait for it. No file is lost: besides those links, the other cluster now
 [releases only what it can account for](inputs-released-on-absence.md).

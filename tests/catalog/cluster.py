@@ -240,7 +240,8 @@ class ClusterTest(unittest.TestCase):
             (folder,) = machine.dir.glob("etcd-*")
             wait_until(lambda: text.encode() in (folder / "member/snap/db").read_bytes(), "it is written")
             wait_until(
-                lambda: 0 < min(logged_indexes(folder, text.encode()), default=0) <= applied_index(folder), "it is stored"
+                lambda: 0 < min(logged_indexes(folder, text.encode()), default=0) <= applied_index(folder),
+                "it is stored",
             )
 
     def assert_stalled(self, machine: Machine, reason: str) -> None:

@@ -5,7 +5,7 @@ import struct
 from pathlib import Path
 from collections.abc import Callable
 
-from cluster import ClusterTest, Machine, Status, wait_until
+from cluster import ClusterTest, Status, wait_until
 
 
 def without_last_revision(database: bytes) -> bytes:

@@ -404,9 +404,9 @@ class ReleasesTest(ReleaseCase):
         self.assert_m1_rejoins()
 
     def test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address(self) -> None:
-        self.unpack(test_releases.HERE / "0.2.0/2.tar.xz")
+        self.unpack(HERE / "0.2.0/2.tar.xz")
         ours, theirs = self.dir, self.scratch / "cluster"
-        with tarfile.open(test_releases.HERE / "0.2.0/3.tar.xz") as packed:
+        with tarfile.open(HERE / "0.2.0/3.tar.xz") as packed:
             packed.extractall(self.scratch)
         shutil.copytree(ours / "credentials", theirs / "credentials")
         addresses = {name: (self.folder(name) / "address").read_text().strip() for name in ("m0", "m1")}

@@ -1,0 +1,10 @@
+# A member with a damaged revision answered reads with old records
+
+- **Found by** the project's own documents.
+- **Showed as** a wrong version. Worse, with one changed bit in a receipt's revision the member skipped a confirmed write, and then gave the old value and a deleted record.
+- **Cause.** A read took one member's word, and no checksum can cover a revision.
+- **Fix.** A second member must have the same keys and revisions. If they differ, the page is read again at a fixed revision until two agree.
+- **Test.** tests/catalog/test_databases.py, `WhileRunning`.
+- **Wrong guess.** The first design asked the second member at the first one's revision. A member that has skipped a write is right about that revision, so the second reads its own latest.
+- **Cost.** One more round trip for each page, with keys only, and two if a write comes between. Keepers read at elections, and not for jobs. A read now needs to reach two members.
+- **Left.** A site's etcd is not checked. Its endpoints may be one member or a balancer, so there is no second word to ask for. Its integrity is the site's, as its backups are.
