@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/crc.hpp>
 #include <boost/endian/arithmetic.hpp>
+#include <boost/endian/conversion.hpp>
 #include <fstream>
 #include <functional>
 #include <optional>

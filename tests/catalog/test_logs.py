@@ -30,8 +30,9 @@ def cut_short(log: Path) -> None:
 
 
 def zero_the_end(log: Path) -> None:
+    """So far back that a laggard's log is the longer."""
     size = log.stat().st_size
-    cut_short(log)
+    os.truncate(log, start_of(log, b"before"))
     os.truncate(log, size)
 
 
