@@ -6,7 +6,7 @@
 
 **Cause.** An analytic kernel may have all of a far block in a few entries. The factors, the finer factors, the proof's reference and refinement's residual all missed the same ones. The fingerprint had only the panels on the diagonal.
 
-**Fix.** `smooth` now affects only the first factors. Proofs, residuals, fingerprints and finer factors read every entry. `troth-bem`'s own operator is `scale_free`, and above 65,536 cells still takes unproved residuals from blocks, since every entry would cost about N² for millions of cells.
+**Fix.** `smooth` now affects only the first factors. Proofs, residuals, fingerprints and finer factors read every entry. `troth-bem` itself [followed later](solver-sampled-residuals.md).
 Its proof reads every entry too.
 
 Each bound also came from 16 probes, and was too low with a chance of 1e-5. With 32 that is 2e-14. No such failure was ever seen, so no test shows it.

@@ -6,4 +6,3 @@
 | `hmatrix::factor` keeps an operator, and `troth-bem` only estimates its memory, so a job that fitted may not | Cold values go to the disk. `kriging 30000` gave one result under `--memory 400M` and `150M`, in 12 and 20 s, with over 10 GB evicted in each. |
 | A matrix with a column of 1e-14 times the rest is refused, though some of its solves would be right | The load's last digit then moves the solution past the tolerance, so "too ill-conditioned" is true. An error breaks no promise. |
 | A first label with an accent that the others lack is a question | Its form differs, as a summary's does, and the message names the option. A no-break space now counts as a blank. |
-| Above 65,536 cells, `troth-bem`'s residuals from blocks could miss the entry between two large cells that each lie among tiny ones | It was tried with 815 spheres of 1e-2 and 1e-5 m over cells of 100 m, at three tolerances. All six solutions were at least 1,000 times inside their `error`. |

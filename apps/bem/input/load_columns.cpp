@@ -54,8 +54,10 @@ Column classify(std::string_view name) {
   return column;
 }
 
-// Columns such as p_r and p_i, or preal and pimag, are parts only as a pair.
-void mark_pairs(const std::vector<std::string>& names, std::vector<Column>& columns) {
+// Columns such as p_r and p_i, or preal and pimag, are parts only as a pair. Beside p_a, they may be two of
+// a series.
+void mark_pairs(const Source& source, const Table& table, std::vector<Column>& columns) {
+  const std::vector<std::string>& names = table.names();
   for (const auto& [real, imaginary] : {std::pair("real", "imag"), {"re", "im"}, {"r", "i"}}) {
     for (std::size_t first = 0; first < names.size(); ++first) {
       const std::string name = lower_case(names[first]);
@@ -66,6 +68,16 @@ void mark_pairs(const std::vector<std::string>& names, std::vector<Column>& colu
       if (second == names.end()) continue;
       columns[first] = {Role::real, {name}};
       columns[second - names.begin()] = {Role::imaginary, {name}};
+      for (std::size_t third = 0; third < names.size(); ++third) {
+        if (columns[third].role != Role::value || names[third].size() != name.size() ||
+            lower_case(names[third]).replace(at, std::string_view(real).size(), real) != name)
+          continue;
+        source.fail(
+            table.header_line(),
+            "{} and {} may be a real and an imaginary part, or two right-hand sides like {}; say what "
+            "each column is with --rhs-columns",
+            quote(names[first]), quote(*second), quote(names[third]));
+      }
     }
   }
 }
@@ -75,7 +87,7 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
   std::vector<Column> columns(table.columns());
   std::ranges::transform(names, columns.begin(), classify);
   if (columns.size() == 1 && columns[0].role == Role::label) columns[0].role = Role::value;
-  mark_pairs(names, columns);
+  mark_pairs(source, table, columns);
   const auto position = [&](int axis) {
     return std::ranges::find_if(names, [&](const std::string& name) {
       const Meaning meaning = meaning_of(name);
@@ -113,35 +125,21 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
   return columns;
 }
 
-// Rows are taken by their position, which numbers out of order would contradict. So would a mesh's own tags
-// in another order than the mesh has them.
-void check_order(const Source& source, Table rows, std::size_t column, const Mesh& mesh) {
-  const std::string name = rows.names()[column];
+// The numbers in labels such as "cell_7", if those count the rows or are the mesh's tags, in any order.
+std::vector<double> numbers_within(Table rows, std::size_t column, const Mesh& mesh) {
   std::vector<double> numbers;
-  std::size_t line_out_of_order = 0;
-  for (double last = -HUGE_VAL; rows.next_row();) {
-    numbers.push_back(rows.dialect().real(rows.field(column)).value_or(last));
-    if (numbers.back() < last && line_out_of_order == 0) line_out_of_order = rows.line();
-    last = numbers.back();
+  while (rows.next_row()) {
+    std::vector<std::string> words = words_of(rows.field(column));
+    std::erase_if(words, [](const std::string& word) { return word[0] < '0' || word[0] > '9'; });
+    if (words.empty()) return {};
+    numbers.push_back(parse_number(words.back()).value_or(-1));
   }
-  const auto tags = mesh.tags_for(numbers.size());
-  if (std::ranges::equal(numbers, tags, {}, {}, as_double)) return;
-  const bool counts_rows = is_one_of(lower_case(name), {"index", "idx", "row", "rows"}) &&
-                           line_out_of_order == 0 && !numbers.empty() &&
-                           numbers.back() <= static_cast<double>(numbers.size());
-  if (!counts_rows && are_tags(numbers, mesh)) {
-    source.fail(
-        rows.header_line(),
-        "the column {} has the mesh's tags in another order, and rows are taken in the order of the "
-        "mesh's file; list them in that order, or if they only count the rows, name the column \"row\"",
-        quote(name));
-  }
-  if (line_out_of_order != 0) {
-    source.fail(line_out_of_order,
-                "the column {} is out of order, and rows are taken in the order of the file; sort them, or "
-                "skip it with --rhs-columns",
-                quote(name));
-  }
+  std::vector<double> sorted = numbers;
+  std::ranges::sort(sorted);
+  const auto skips = [](double one, double next) { return next != one + 1; };
+  const bool count =
+      !sorted.empty() && sorted[0] <= 1 && std::ranges::adjacent_find(sorted, skips) == sorted.end();
+  return count || are_tags(numbers, mesh) ? numbers : std::vector<double>();
 }
 
 // A table that is as long as both the cells and the points is taken for one of cells.
@@ -203,6 +201,37 @@ bool are_tags(std::vector<double> numbers, const Mesh& mesh) {
   std::ranges::sort(sorted);
   std::ranges::sort(numbers);
   return std::ranges::equal(numbers, sorted, {}, {}, as_double);
+}
+
+void check_order(const Source& source, Table rows, std::size_t column, const Mesh& mesh) {
+  const std::string name = rows.names()[column];
+  const std::vector<double> within = numbers_within(rows, column, mesh);
+  std::vector<double> numbers;
+  std::size_t line_out_of_order = 0;
+  for (double last = -HUGE_VAL; rows.next_row();) {
+    numbers.push_back(
+        rows.dialect().real(rows.field(column)).value_or(within.empty() ? last : within[numbers.size()]));
+    if (numbers.back() < last && line_out_of_order == 0) line_out_of_order = rows.line();
+    last = numbers.back();
+  }
+  const auto tags = mesh.tags_for(numbers.size());
+  if (std::ranges::equal(numbers, tags, {}, {}, as_double)) return;
+  const bool counts_rows = is_one_of(lower_case(name), {"index", "idx", "row", "rows"}) &&
+                           line_out_of_order == 0 && !numbers.empty() &&
+                           numbers.back() <= static_cast<double>(numbers.size());
+  if (!counts_rows && are_tags(numbers, mesh)) {
+    source.fail(
+        rows.header_line(),
+        "the column {} has the mesh's tags in another order, and rows are taken in the order of the "
+        "mesh's file; list them in that order, or if they only count the rows, name the column \"row\"",
+        quote(name));
+  }
+  if (line_out_of_order != 0) {
+    source.fail(line_out_of_order,
+                "the column {} is out of order, and rows are taken in the order of the file; sort them, or "
+                "skip it with --rhs-columns",
+                quote(name));
+  }
 }
 
 bool names_a_role(std::string_view name) { return classify(name).role != Role::value; }

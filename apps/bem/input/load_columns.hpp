@@ -25,4 +25,8 @@ bool are_tags(std::vector<double> numbers, const Mesh& mesh);
 std::vector<LoadColumns> find_loads(const Source& source, const Table& table, const Mesh& mesh,
                                     const std::vector<std::string>& roles);
 
+// Rows are taken by their position, which numbers out of order would contradict. So would a mesh's own tags
+// in another order than the mesh has them.
+void check_order(const Source& source, Table rows, std::size_t column, const Mesh& mesh);
+
 }  // namespace bem

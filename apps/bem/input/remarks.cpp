@@ -39,6 +39,8 @@ bool rescales(const Line& line) {
       R"(\+?(?!1(\.0*)?([^0-9.,e/]|,(?![0-9])|$))-?\.?[0-9]|)"
       R"((offset|shifted)[ =:a-z]{1,8}[-+]?[0.,]*[1-9]|)"
       R"(\b([xyz]|depths?|elevations?|heights?) *([*/]| x | times ) *-?[0-9]|)"
+      R"(\b(divide|scale) (the |all )?([xyz]|depths?|elevations?|heights?|values|coordinates)\b[ ,a-z]* by -?\.?[0-9]|)"
+      R"(\b(add|subtract) -?[0-9][0-9.,]* ?[a-z]* (to|from) |)"
       R"(\b10+ ?([*x]|times) (z|depths?|elevations?|heights?)\b|)"
       R"(\bunit *= *[0-9]|\bin (0[.,]|1/)[0-9]+ *[a-z]|[(\[]in[)\]]|[a-z]feet|)"
       R"(([,:=] ?|\b[xyz]_|\bin )in\.? ?$|)"
@@ -58,7 +60,9 @@ bool names_other_system(const Line& line) {
 }
 
 bool reverses_sign(const Line& line) {
-  static const std::regex change(R"(\b(reversed|inverted|flipped|negated)\b)", std::regex::icase);
+  static const std::regex change(
+      R"(\b(reversed|inverted|flipped|negated?|(reverse|invert|flip)(?= (the )?(sign|z)))\b)",
+      std::regex::icase);
   static const std::regex subject(R"(\b(signs?|z|depths?|heights?|elevations?|values)\b)", std::regex::icase);
   return matches(line, change) && matches(line, subject);
 }

@@ -54,7 +54,8 @@ bool holds_a_number(std::string_view cell) {
 }
 
 // Remarks and names, under a header. A column with even one number in it is data, however damaged.
-void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
+void drop_text_columns(const Source& source, const Table& table, const Mesh& mesh,
+                       std::vector<LoadColumns>& loads) {
   std::erase_if(loads, [&](const LoadColumns& load) {
     if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real)) ||
         table.is_numeric(load.real))
@@ -62,6 +63,7 @@ void drop_text_columns(const Table& table, std::vector<LoadColumns>& loads) {
     for (Table rows = table; rows.next_row();) {
       if (holds_a_number(rows.field(load.real))) return false;
     }
+    check_order(source, table, load.real, mesh);
     return true;
   });
 }
@@ -96,7 +98,7 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
                                [](const std::string& name) { return !name.empty() && names_a_column(name); });
   });
   std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
-  if (roles.empty() && !table.names().empty()) drop_text_columns(table, loads);
+  if (roles.empty() && !table.names().empty()) drop_text_columns(source, table, mesh, loads);
   if (loads.empty())
     source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
   Columns result{.count = loads.size(), .account = " from column"};

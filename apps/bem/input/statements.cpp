@@ -151,7 +151,7 @@ bool scales_a_unit(const std::string& line) {
       R"((?:^|[^0-9 ]) *\b([a-z]+) ?(?:[*/x]|×) ?(?:10+|0[.,]0*1|1e-?[0-9])(?![0-9]|[.,][0-9]| ?m\b))",
       std::regex::icase);
   static const std::regex factor_first(
-      R"(\b(?:0[.,]0*1|1/10+|1e-?[0-9]|10\^-?[0-9]|x ?10+) ?([a-z]+) *(?:[)\],;]|steps|$))",
+      R"(\b(?:in 10+|0[.,]0*1|1/10+|1e-?[0-9]|10\^-?[0-9]|x ?10+) ?([a-z]+) *(?:[)\],;]|steps|$))",
       std::regex::icase);
   const auto words_before = [&](const std::regex& pattern, int group) {
     std::smatch match;
@@ -185,17 +185,27 @@ bool is_a_phrase(std::span<const Token> three) {
          });
 }
 
+bool has_any(const std::vector<Token>& tokens, std::string_view words) {
+  return std::ranges::any_of(tokens, [&](const Token& token) { return is_among(words, token.word); });
+}
+
 // As "N E Z", "Nord Est Prof", "PNEZD" and "Columns: a b c" do.
 bool lists_another_order(const std::vector<Token>& tokens) {
   static const std::regex initials("p?(?:ne[zhu]d?|yx[zhd]|z(?:xy|yx|en|ne)|xzy|yzx)");
   // North, east and down, unless it is the National Elevation Dataset.
-  const bool ned_is_axes = tokens.size() <= 4 && std::ranges::none_of(tokens, [](const Token& token) {
-                             return is_among(" usgs dem dataset ", token.word);
-                           });
+  const bool names_axes = has_any(tokens, " axis axes coordinate coordinates coords frame ");
+  const bool ned_is_axes = (tokens.size() <= 4 || names_axes) && !has_any(tokens, " usgs dem dataset ");
+  // Beside such a word, "YX" and "NWU" are no initials of anything else.
+  static const std::regex frame("yx|[ns][ew][ud]|w[ns][ud]|es[ud]");
   for (std::size_t at = 0; at < tokens.size(); ++at) {
     const Token& token = tokens[at];
     if (!token.is_a_name() &&
-        (std::regex_match(token.word, initials) || (token.word == "ned" && ned_is_axes)))
+        (std::regex_match(token.word, initials) ||
+         (token.word == "ned" ? ned_is_axes
+                              : names_axes && token.is_in_capitals() && std::regex_match(token.word, frame))))
+      return true;
+    if (names_axes && at > 0 && tokens[at - 1].word == "order" &&
+        (axis_of(token.word) > 0 || is_among(" ne yx ", token.word)))
       return true;
     if (at + 3 > tokens.size()) continue;
     const std::array axes{axis_of(token.word), axis_of(tokens[at + 1].word), axis_of(tokens[at + 2].word)};
@@ -209,8 +219,8 @@ bool lists_another_order(const std::vector<Token>& tokens) {
   return false;
 }
 
-// As "x is northing" and "Y = east" do.
-bool swaps_x_and_y(const std::vector<Token>& tokens) {
+// As "x is northing", "Y = east" and "y points south" do.
+bool turns_x_or_y(const std::vector<Token>& tokens) {
   for (std::size_t at = 0; at + 1 < tokens.size(); ++at) {
     const bool in_list = at > 0 && is_among(" x y and ", tokens[at - 1].word);
     if (!is_among(" x y ", tokens[at].word) || in_list) continue;
@@ -218,12 +228,22 @@ bool swaps_x_and_y(const std::vector<Token>& tokens) {
           return is_among(" swapped exchanged interchanged transposed ", token.word);
         }))
       return true;
+    if (at > 0 &&
+        is_among(" swap swapped exchange flip flipped negate mirror mirrored ", tokens[at - 1].word))
+      return true;
     std::size_t next = at + 1;
-    while (next + 1 < tokens.size() && is_among(" is the axis points positive to ", tokens[next].word))
+    while (next + 1 < tokens.size() &&
+           is_among(" is the axis points pointing positive to toward towards runs increases increasing ",
+                    tokens[next].word))
       ++next;
     const Token& name = tokens[next];
-    if ((next > at + 1 || name.follows(":=(")) && !is_among(" x y ", name.word) &&
-        axis_of(name.word) == 1 - axis_of(tokens[at].word))
+    // "Block X North" is a place.
+    const bool is_of_axis = next > at + 1 || name.follows(":=(>") ||
+                            (!name.follows(",;") && has_any(tokens, " x ") && has_any(tokens, " y "));
+    if (is_of_axis && !is_among(" x y ", name.word) &&
+        (axis_of(name.word) == 1 - axis_of(tokens[at].word) ||
+         (starts_as("south west", name.word) && tokens[next - 1].word != "positive" &&
+          (!name.is_a_name() || next + 1 == tokens.size() || tokens[next + 1].follows(",;)")))))
       return true;
   }
   return false;
@@ -368,7 +388,7 @@ Line find_other_order(std::span<const Line> titles, bool has_header) {
   std::vector<std::pair<Entry, Line>> entries;
   for (const Line& title : titles) {
     const std::vector<Token> tokens = tokens_of(title.text);
-    if (swaps_x_and_y(tokens) || (!has_header && lists_another_order(tokens))) return title;
+    if (turns_x_or_y(tokens) || (!has_header && lists_another_order(tokens))) return title;
     if (const auto entry = entry_in(tokens); entry && !has_header) entries.emplace_back(*entry, title);
   }
   const auto count = [&](const auto& test) {

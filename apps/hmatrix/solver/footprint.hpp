@@ -28,8 +28,7 @@ class Footprint {
       rows.push_back(troth::spawn<measure_row>({.team = first_machines(1, workload.turn)}, matrix.layout,
                                                matrix.op, matrix.boxes, tolerance, row));
     }
-    return troth::spawn<choose>(unknowns, tolerance, workload, !matrix.smooth,
-                                workload.keeps_operator || matrix.needs_every_entry(tolerance / 100), rows);
+    return troth::spawn<choose>(unknowns, tolerance, workload, !matrix.smooth, rows);
   }
 
   // Whether right-hand sides that the team was not chosen for would crowd one of its machines.
@@ -83,8 +82,7 @@ class Footprint {
   }
 
   static troth::future<Crew> choose(std::uint32_t unknowns, double tolerance, Workload workload,
-                                    bool assembly_reads_all, bool check_reads_all,
-                                    const std::vector<Row>& rows) {
+                                    bool assembly_reads_all, const std::vector<Row>& rows) {
     double entries = 0;
     for (const Row& row : rows) entries += row.entries / sampled_rows;
     const double evaluating = std::ranges::min(rows, {}, &Row::evaluating).evaluating;
@@ -93,10 +91,9 @@ class Footprint {
                              (single ? 2 : 1) +
                          vectors * workload.right_hand_sides;
     const double arithmetic = (is_complex<T> ? 3 : 1) * seconds_a_squared_entry * entries * entries;
-    // Cross approximation reads about twice what it keeps, and a check's finer blocks twice that.
+    // Cross approximation reads about twice what it keeps, and a check every entry.
     const double assembly = evaluating * (2 * entries + (assembly_reads_all ? unknowns : 0));
-    const double check = evaluating * (check_reads_all ? unknowns : 4 * entries) +
-                         arithmetic * (workload.keeps_operator ? 1 : 0.2);
+    const double check = evaluating * unknowns + arithmetic * (workload.keeps_operator ? 1 : 0.2);
     return choose_crew({.unknowns = unknowns,
                         .bytes = a_row * sizeof(T) * unknowns,
                         .factoring = (assembly + arithmetic) * unknowns,

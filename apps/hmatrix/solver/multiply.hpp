@@ -52,12 +52,6 @@ struct Hierarchy {
     return op_at(rows_of(panel).begin);
   }
 
-  // Whether a product that checks a solution must read every entry, if its blocks would need this tolerance.
-  // Up to 65,536 unknowns that costs no more than the factors did.
-  [[nodiscard]] bool needs_every_entry(double block_tolerance) const {
-    return !is_scale_free<Op> || layout.tree.unknowns <= 65536 || block_tolerance < least_block_tolerance;
-  }
-
   // The futures that make(panel, hints) returns.
   template <class Make>
   [[nodiscard]] auto for_each_panel(const Make& make) const {

@@ -2,8 +2,7 @@
 //
 // Each step finds the residual and solves for a correction. A small residual proves little for an
 // ill-conditioned matrix, but the correction is the error that the solution had, provided that:
-// 1. The residual is right. So it is found from every entry. Only for a large operator that is scale-free
-//    does it come from blocks, for as long as they can be a hundred times more accurate than the last step's.
+// 1. The residual is right. So it is found from every entry.
 // 2. The inverse is blind in no direction. So some probes go through the same steps: random guesses at the
 //    solution of A z = 0. Each has a part of about 1 along any direction, so what remains of them bounds what
 //    can remain of any error.
@@ -46,18 +45,17 @@ class Refinement {
  public:
   using T = typename Op::Scalar;
 
-  // `roughness` is the tolerance of the inverse's own blocks. A correction measures nothing unless the
-  // residual's are finer.
+  // `roughness` is the tolerance of the inverse's own blocks.
   static troth::future<Refined<T>> start(const Hierarchy<Op>& matrix, const Inverse& inverse,
                                          double roughness, double tolerance, const Vectors<T>& b) {
-    return troth::spawn<await_first>(Work{matrix, inverse, b, tolerance, roughness, precision_for(roughness)},
+    return troth::spawn<await_first>(Work{matrix, inverse, b, tolerance, precision_for(roughness)},
                                      troth::spawn<Inverse::solve>(inverse, b, tolerance));
   }
 
  private:
   static constexpr double unknown = std::numeric_limits<double>::infinity();
   static constexpr double correction_tolerance = 1e-2;
-  // The residual's blocks leave about a hundredth of the correction. This allows ten times that.
+  // No step is taken to gain more than this.
   static constexpr double least_contraction = 0.1;
   // That all four lie within 0.1 of a given plane has a chance of 4e-5.
   static constexpr Index probes = 4;
@@ -67,7 +65,6 @@ class Refinement {
     Inverse inverse;
     Vectors<T> b;
     double tolerance;
-    double block_tolerance;
     Precision precision;  // Of the inverse.
     Vectors<T> x{};       // The probes are its last columns.
     Quality quality{};
@@ -86,26 +83,19 @@ class Refinement {
       return troth::spawn<with_probes>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, x[panel]);
     });
     // Between machines, each crossing of the back substitution would wait behind a long task of the residual.
-    return troth::spawn<find_correction>(work, matrix.boxes,
-                                         matrix.hints.first_machines > 1 ? x.front() : x.back());
+    return troth::spawn<find_correction>(work, matrix.hints.first_machines > 1 ? x.front() : x.back());
   }
 
-  static troth::future<Refined<T>> find_correction(Work work, const Boxes& boxes,
-                                                   const Matrix<T>& /*awaited*/) {
+  static troth::future<Refined<T>> find_correction(const Work& work, const Matrix<T>& /*awaited*/) {
     const Hierarchy<Op>& matrix = work.matrix;
-    work.block_tolerance /= 100;
     const Vectors<T> b = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       return troth::spawn<with_zeros>(hints, work.b[panel]);
     });
-    const bool exact =
-        matrix.needs_every_entry(work.block_tolerance) || work.tolerance < 1000 * least_block_tolerance;
     // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter, unless
     // its columns differ greatly in scale. That makes the probes grow.
     const Index plain_columns =
         work.precision == Precision::single && !work.has_grown ? std::numeric_limits<Index>::max() : probes;
-    const Vectors<T> residual =
-        exact ? ExactResidual<Op>::in_full(matrix, work.x, b, plain_columns)
-              : OperatorProduct<Op>::start(matrix, boxes, work.block_tolerance, work.x, b);
+    const Vectors<T> residual = ExactResidual<Op>::in_full(matrix, work.x, b, plain_columns);
     return troth::spawn<correct>(work,
                                  troth::spawn<Inverse::solve>(work.inverse, residual, correction_tolerance));
   }
@@ -154,7 +144,7 @@ class Refinement {
     if (!converging || quality.steps == most_steps) return troth::ready(Refined<T>{{}, quality});
     work.last_correction = correction;
     work.last_probe = probe;
-    return troth::spawn<find_correction>(work, work.matrix.boxes, Matrix<T>{});
+    return troth::spawn<find_correction>(work, Matrix<T>{});
   }
 
   static troth::future<Refined<T>> finish(const Work& work) {

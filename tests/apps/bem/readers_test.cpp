@@ -802,6 +802,19 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   EXPECT_THAT(refusal(listed, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
 }
 
+TEST(RightHandSides, LabelsThatHoldTheRowsNumbersMustBeInOrder) {
+  for (const std::string header : {"cell,f", "station,f", ",f"}) {
+    EXPECT_THAT(refusal(listed, header + "\ncell_2,7\ncell_1,8\n"), HasSubstr("order")) << header;
+    EXPECT_EQ(listed(header + "\ncell_1,7\ncell_2,8\n"), (Values{7, 8}));
+    EXPECT_EQ(listed(header + "\nS204,7\nS17,8\n"), (Values{7, 8}));
+  }
+}
+
+TEST(RightHandSides, TwoOfALetteredSeriesAreNotTakenForParts) {
+  EXPECT_THAT(refusal(listed, "shot_A,shot_I,shot_R\n5,6,7\n2,4,8\n"), HasSubstr("like \"shot_A\""));
+  EXPECT_EQ(listed("p_r,p_i,q_r,q_i\n5,6,7,1\n2,4,8,3\n"), (Values{{5, 6}, {2, 4}, {7, 1}, {8, 3}}));
+}
+
 TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
   for (const char* cell : {"(0.25)", "-0.25 Pa", "\"(1,-2.5)\"", "-0.25 + 2.0im", "np.float64(2)", "+.5 Pa",
                            "p=3", "array([3])", "Decimal('3')", "EUR 2.50"}) {

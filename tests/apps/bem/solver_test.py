@@ -128,7 +128,7 @@ class Accuracy(SolverCase):
                     self.assertEqual(self.solve(job) | {"digest": ""}, usual | {"digest": ""})
                     self.assert_close(np.load(self.folder / "solution.npy") / scale, densities, 1e-12)
 
-    def test_a_system_too_large_for_exact_residuals_knows_its_error(self) -> None:
+    def test_a_large_system_knows_its_error(self) -> None:
         close = self.densities("--seafloor 66000")
         result = self.solve("--seafloor 66000 --tolerance 1e-2")
         self.assert_close(np.load(self.folder / "solution.npy"), close, float(result["error"]))

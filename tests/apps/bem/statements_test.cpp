@@ -62,6 +62,10 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
                                    "Water depth (1e-2 m)",
                                    "Water depth in m*100",
                                    "All elevations in m/100",
+                                   "Coordinates in 1000 m",
+                                   "Divide z by 100",
+                                   "Scale x and y by 0.5",
+                                   "Add 500000 to x",
                                    "Einheit Fuss",
                                    "Two-way time (ms)",
                                    "SRID 2230",
@@ -90,20 +94,37 @@ TEST(Statements, UnknownWordsBesideOneAxisMayBeAHeader) {
 }
 
 TEST(Statements, ASignInOtherWordsIsQuoted) {
-  for (const std::string remark : {"ZPOSITIVE Down", "z positiv nach unten", "Sign convention: oceanographic",
-                                   "The z axis points into the water"}) {
+  for (const std::string remark :
+       {"ZPOSITIVE Down", "z positiv nach unten", "Sign convention: oceanographic",
+        "The z axis points into the water", "Negate z", "Flip the sign of the values"}) {
     EXPECT_THAT(verdict(survey("# " + remark)), AllOf(HasSubstr(remark), HasSubstr("--vertical")));
     EXPECT_EQ(verdict(survey("# " + remark), {.vertical = Vertical::depth}), "read");
   }
 }
 
 TEST(Statements, AnotherOrderIsQuotedOnOneLineOrSeveral) {
-  for (const char* head :
-       {"# 1: northing\n# 2: easting\n# 3: elevation", "# 0 north\n# 1 east\n# 2 up", "# northing\n# easting",
-        "# Column 2: easting (m)\n# Column 1: northing (m)", "# The first column is the northing",
-        "# 1: Pohjoinen\n# 2: Ita\n# 3: Taso", "# Format: N E Z", "# Format: NEZ",
-        "# A: northing\n# B: easting", "# X and Y are swapped", "# YXZ file", "Nord Est Prof",
-        "# Columns: sever vychod vyska", "# x is northing and y is easting\nx,y,z"}) {
+  for (const char* head : {"# 1: northing\n# 2: easting\n# 3: elevation",
+                           "# 0 north\n# 1 east\n# 2 up",
+                           "# northing\n# easting",
+                           "# Column 2: easting (m)\n# Column 1: northing (m)",
+                           "# The first column is the northing",
+                           "# 1: Pohjoinen\n# 2: Ita\n# 3: Taso",
+                           "# Format: N E Z",
+                           "# Format: NEZ",
+                           "# A: northing\n# B: easting",
+                           "# X and Y are swapped",
+                           "# YXZ file",
+                           "Nord Est Prof",
+                           "# Columns: sever vychod vyska",
+                           "# x north, y east",
+                           "# Axis order: YX",
+                           "# Coordinate order: northing first",
+                           "# Local NED coordinates in metres",
+                           "# Frame: NWU",
+                           "# y axis points south",
+                           "# x -> west",
+                           "# Swap x and y before use",
+                           "# x is northing and y is easting\nx,y,z"}) {
     EXPECT_THAT(verdict(survey(head)), AllOf(HasSubstr("line 1"), HasSubstr("--columns"))) << head;
     EXPECT_EQ(verdict(survey(head), {.columns = {"2", "1", "3"}}), "read") << head;
   }
