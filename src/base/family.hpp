@@ -14,21 +14,37 @@
 
 namespace troth {
 
-inline rlim_t mark_of_family(pid_t leader) { return (rlim_t{1} << 30) + static_cast<rlim_t>(leader); }
+struct Family {
+  static constexpr unsigned pid_bits = 22;
+  static constexpr unsigned home_bits = 41;
 
-inline void found_family(pid_t leader) {
-  const rlimit mark{mark_of_family(leader), RLIM_INFINITY};
-  ::prlimit(leader, RLIMIT_LOCKS, &mark, nullptr);
+  rlim_t home = 0;  // stands for the keeper's folder
+  pid_t leader = 0;
+
+  static Family of(pid_t process) {
+    rlimit mark{};
+    ::prlimit(process, RLIMIT_LOCKS, nullptr, &mark);
+    return {mark.rlim_cur >> pid_bits, static_cast<pid_t>(mark.rlim_cur % (rlim_t{1} << pid_bits))};
+  }
+
+  void found() const {
+    const rlimit mark{home << pid_bits | static_cast<rlim_t>(leader), RLIM_INFINITY};
+    ::prlimit(leader, RLIMIT_LOCKS, &mark, nullptr);
+  }
+};
+
+// They include all that it has adopted.
+inline std::vector<pid_t> children_of_main_thread(pid_t process) {
+  const std::string id = std::to_string(process);
+  std::ifstream list("/proc/" + id + "/task/" + id + "/children");
+  return {std::istream_iterator<pid_t>(list), {}};
 }
 
 inline std::vector<pid_t> orphans_of_family(pid_t leader, pid_t keeper) {
-  const std::string id = std::to_string(keeper);
-  std::ifstream list("/proc/" + id + "/task/" + id + "/children");
-  std::vector<pid_t> children(std::istream_iterator<pid_t>(list), {});
+  std::vector<pid_t> children = children_of_main_thread(keeper);
   std::erase_if(children, [leader](pid_t child) {
-    rlimit mark{};
-    ::prlimit(child, RLIMIT_LOCKS, nullptr, &mark);
-    return child == leader || mark.rlim_cur != mark_of_family(leader);
+    const Family family = Family::of(child);
+    return child == leader || family.leader != leader || family.home >> Family::home_bits != 0;
   });
   return children;
 }

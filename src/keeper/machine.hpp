@@ -36,7 +36,7 @@ struct Machine {
   StallWatch stalls;
   LeaderHint leader_hint;
   Loop loop;
-  ProcessGroups groups;
+  ProcessGroups groups{self.dir};
   std::array<SerialQueue, 8> spawners;          // a node dies with the thread that started it, so these last
   SerialQueue janitor;                          // deletes files
   std::atomic<bool> abstaining = false;         // it will not coordinate, whatever the catalog says

@@ -5,29 +5,20 @@
 
 #include <csignal>
 
-#include "base/family.hpp"
 #include "control/connection.hpp"
 
 namespace troth::keeper {
 
-namespace {
-
-// It also kills those that have left the group, each of which leaves its own children to the keeper.
-void wait_for_family(int leader) {
-  while (::waitpid(-leader, nullptr, 0) > 0 || errno == EINTR) {
-  }
-  for (std::vector<pid_t> orphans; !(orphans = orphans_of_family(leader, ::getpid())).empty();) {
-    for (const pid_t orphan : orphans) ::kill(orphan, SIGKILL);
-    for (const pid_t orphan : orphans) ::waitpid(orphan, nullptr, 0);
-  }
-}
-
-}  // namespace
-
 void ProcessGroups::add(int leader) {
-  found_family(leader);
-  const std::lock_guard lock(mutex_);
-  leaders_.insert(leader);
+  Family{home_, leader}.found();
+  try {
+    const std::lock_guard lock(mutex_);
+    Tether& tether = leaders_[leader];
+    tether = tether_group(leader);
+  } catch (const std::system_error&) {
+    reap(leader);
+    throw;
+  }
 }
 
 void ProcessGroups::kill(int leader) {
@@ -41,7 +32,7 @@ int ProcessGroups::reap(int leader) {
   ::waitpid(leader, &status, 0);
   // The keeper is a subreaper, so the leader's children are now its own.
   reaper_.post([this, leader] {
-    wait_for_family(leader);
+    end_family(leader);
     const std::lock_guard lock(mutex_);
     leaders_.erase(leader);
   });
@@ -54,8 +45,8 @@ void ProcessGroups::tell_domains(const Json& message) const {
 
 void ProcessGroups::end_all() {
   const std::lock_guard lock(mutex_);
-  for (const int leader : leaders_) ::kill(-leader, SIGKILL);
-  for (const int leader : std::exchange(leaders_, {})) wait_for_family(leader);
+  for (const auto& [leader, tether] : leaders_) ::kill(-leader, SIGKILL);
+  for (const auto& [leader, tether] : std::exchange(leaders_, {})) end_family(leader);
 }
 
 struct DomainProcess::State : std::enable_shared_from_this<State> {

@@ -1,9 +1,11 @@
 // The process that leads one domain, and the keeper's end of its control socket. For the loop's thread only.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "control/loop.hpp"
+#include "keeper/node/families.hpp"
 
 namespace troth::keeper {
 
@@ -12,6 +14,9 @@ class DomainProcess;
 // Every process group that the keeper has started and not yet reaped.
 class ProcessGroups {
  public:
+  explicit ProcessGroups(const fs::path& dir) : home_(take_over_families(dir)) {}
+
+  // If it throws, the group has been reaped.
   void add(int leader);
   // Kills what is left of a group, waits for its leader, and returns the leader's status.
   int reap(int leader);
@@ -24,9 +29,10 @@ class ProcessGroups {
  private:
   friend DomainProcess;
 
+  rlim_t home_;
   std::set<const DomainProcess*> domains_;
   std::mutex mutex_;
-  std::set<int> leaders_;
+  std::map<int, Tether> leaders_;
   SerialQueue reaper_;
 };
 
