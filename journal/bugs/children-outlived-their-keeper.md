@@ -10,6 +10,8 @@
 **Fix.** The keeper holds both ends of a pipe whose signal is SIGKILL and whose owner is the node's process group, so the kernel kills that group when the keeper dies.
 A process that has left the group bears a mark of the keeper's folder, by which the next keeper there kills it before it starts anything. A thread reaps orphans as they end.
 
+The test failed once in twenty runs, with orphans left. The keeper marked a node only after it had started, so we now set the mark before `exec`.
+
 We thought of a sentry process, which would also reach those that have left the group. But whoever kills every `troth` kills it too.
 A handler for SIGCHLD would interrupt system calls all over the keeper.
 

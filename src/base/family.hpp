@@ -6,6 +6,7 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <iterator>
@@ -27,9 +28,10 @@ struct Family {
     return {mark.rlim_cur >> pid_bits, static_cast<pid_t>(mark.rlim_cur % (rlim_t{1} << pid_bits))};
   }
 
-  void found() const {
-    const rlimit mark{home << pid_bits | static_cast<rlim_t>(leader), RLIM_INFINITY};
-    ::prlimit(leader, RLIMIT_LOCKS, &mark, nullptr);
+  // The caller is its leader.
+  static void found(rlim_t home) {
+    const rlimit mark{home << pid_bits | static_cast<rlim_t>(::getpid()), RLIM_INFINITY};
+    ::setrlimit(RLIMIT_LOCKS, &mark);
   }
 };
 

@@ -431,8 +431,9 @@ Json Connection::call(const std::string& type, Json request, std::string_view at
 }
 
 Json Connection::keep_alive(const std::function<Json()>& work) {
-  std::future<Json> result = std::async(std::launch::async, work);
-  while (result.wait_for(Timeout(400)) != std::future_status::ready) {
+  std::future<Json> result =
+      std::async(std::launch::async | std::launch::deferred, work);  // on this thread, if there is no other
+  while (result.wait_for(Timeout(400)) == std::future_status::timeout) {
     if (!is_stuck_ || !is_stuck_()) send({{"working", true}});
   }
   return result.get();

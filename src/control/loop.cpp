@@ -22,6 +22,21 @@ SerialQueue& log_queue() {
   return *queue;
 }
 
+// The loop that runs, if any. Never destroyed either.
+struct Running {
+  std::mutex mutex;
+  Loop* loop = nullptr;
+};
+Running& running() {
+  static auto* const state = new Running;
+  return *state;
+}
+
+void set_running(Loop* loop) {
+  const std::lock_guard lock(running().mutex);
+  running().loop = loop;
+}
+
 struct Watch {
   asio::posix::stream_descriptor descriptor;
   std::function<bool(int)> on_ready;
@@ -69,7 +84,17 @@ void run_logged(const Action& work) {
 }
 
 void in_background(Action work) {
-  std::thread([work = std::move(work)] { run_logged(work); }).detach();
+  auto kept = std::make_unique<Action>(std::move(work));
+  try {
+    std::thread([given = kept.get()] { run_logged(*std::unique_ptr<Action>(given)); }).detach();
+    std::ignore = kept.release();
+  } catch (const std::system_error&) {
+    const std::lock_guard lock(running().mutex);
+    Loop* const loop = running().loop;
+    if (loop == nullptr) throw;
+    loop->after(std::chrono::milliseconds(50),
+                [work = std::move(*kept)]() mutable { in_background(std::move(work)); });
+  }
 }
 
 struct Loop::State {
@@ -79,11 +104,12 @@ struct Loop::State {
 };
 
 Loop::Loop() : state_(std::make_unique<State>()) {}
-Loop::~Loop() = default;
+Loop::~Loop() { set_running(nullptr); }
 
 void Loop::run(Action on_notice) {
   state_->interrupts.async_wait([this](error_code, int) { stop(); });
   state_->notices.async_wait([on_notice = std::move(on_notice)](error_code, int) { on_notice(); });
+  set_running(this);
   state_->io.run();
 }
 

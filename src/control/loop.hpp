@@ -30,7 +30,8 @@ void flush_log();
 [[nodiscard]] inline Instant now() { return std::chrono::steady_clock::now(); }
 [[nodiscard]] double unix_seconds();
 
-// These run `work`, the second on a new thread, and log what it throws.
+// These run `work`, the second on a new thread, and log what it throws. While the system has no thread to
+// give, the work waits, if a Loop runs.
 void run_logged(const Action& work);
 void in_background(Action work);
 

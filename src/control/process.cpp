@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "base/c_strings.hpp"
+#include "base/family.hpp"
 #include "base/linux.hpp"
 
 namespace troth::keeper {
@@ -39,6 +40,7 @@ void become(const Spawn& request, pid_t parent, std::span<int> sources, char* co
   } else if (::setpgid(0, 0) != 0 || ::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent) {
     return;
   }
+  if (request.family_home != 0) Family::found(request.family_home);
   if (request.signaller >= 0 && ::fcntl(request.signaller, F_SETOWN, -::getpid()) != 0) return;
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE, SIGXFSZ}) (void)std::signal(number, SIG_DFL);
   const int count = static_cast<int>(sources.size());

@@ -15,6 +15,7 @@ struct Spawn {
   std::vector<int> descriptors;  // the child's 0, 1, 2 and so on; it gets no others
   bool outlives_parent = false;  // if not, it is killed when the calling *thread* ends
   int signaller = -1;  // one with O_ASYNC, whose signals are to go to the child's group from its start
+  std::uint64_t family_home = 0;  // unless it is 0, the child founds a Family
 };
 
 // The child leads a new process group. Throws std::system_error if the program cannot be run.

@@ -10,7 +10,6 @@
 namespace troth::keeper {
 
 void ProcessGroups::add(int leader) {
-  Family{home_, leader}.found();
   try {
     const std::lock_guard lock(mutex_);
     Tether& tether = leaders_[leader];

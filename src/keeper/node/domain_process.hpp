@@ -16,6 +16,7 @@ class ProcessGroups {
  public:
   explicit ProcessGroups(const fs::path& dir) : home_(take_over_families(dir)) {}
 
+  [[nodiscard]] rlim_t home() const { return home_; }
   // If it throws, the group has been reaped.
   void add(int leader);
   // Kills what is left of a group, waits for its leader, and returns the leader's status.

@@ -252,6 +252,7 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
     request.environment["TROTH_TRACE"] =
         (machine_.logs_of(submission_.id) / launch::log_name(attempt_, slot.first_node))
             .replace_extension(".trace");
+  request.family_home = machine_.groups.home();
   const int pid = spawn(request);
   machine_.groups.add(pid);
   Descriptor exit = watch_exit(pid);
