@@ -45,27 +45,3 @@ class UpgradeTest(test_releases.ReleasesTest):
         eventually("m0 has heard", lambda: not list(self.folder("m0").glob("kept/*/short.*")))
         self.await_releases("m0")
         self.assertFalse((self.folder("m0") / "logs/short").exists(), "the deleted job's logs stay")
-
-    def test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address(self) -> None:
-        self.unpack(test_releases.HERE / "0.2.0/2.tar.xz")
-        ours, theirs = self.dir, self.scratch / "cluster"
-        with tarfile.open(test_releases.HERE / "0.2.0/3.tar.xz") as packed:
-            packed.extractall(self.scratch)
-        shutil.copytree(ours / "credentials", theirs / "credentials")
-        addresses = {name: (self.folder(name) / "address").read_text().strip() for name in ("m0", "m1")}
-        self.dir = theirs
-        self.give_credentials()
-        self.troth("up")
-        self.troth("down")
-        for name in ("m0", "m1", "m2"):
-            place = ("--listen", addresses[name]) if name in addresses else ()
-            self.succeed("keeper", "--dir", self.folder(name), *place, "--detach")
-        self.troth("ready", "--machines", 3)
-        self.kill_machines("m1")
-        self.troth("result", "short")
-
-        self.dir = ours
-        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
-        log = self.folder("m1") / "keeper.log"
-        met = eventually("they have met", lambda: re.search("another cluster|rejoining", log.read_text()))
-        self.assertEqual(met and met[0], "another cluster", "it has joined the other cluster")

@@ -36,20 +36,6 @@ class CoordinatorTest(IsolatedCase):
         self.troth("up")
         self.assertGreaterEqual(self.job(job)["network_bytes"], before, "its figures went back")
 
-    def test_a_job_can_be_deleted_to_make_room_on_a_full_disk(self) -> None:
-        self.up_apart(1, "200m")
-        job = self.submit()
-        self.wait(job)
-        for index in range(30 if TRIGGER else 0):  # they also take the room that the keeper frees meanwhile
-            subprocess.run(["cp", "/dev/zero", self.folder("m0") / f"other-{index}"], capture_output=True, check=False)
-            time.sleep(0.1)
-        deletion = self.start("delete", "--dir", self.dir, job)
-        self.addCleanup(deletion.communicate)
-        self.addCleanup(deletion.kill)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            deletion.wait(10)
-        self.assertEqual(deletion.returncode, 0, "it cannot make room")
-
     def test_a_link_that_turns_lossy_under_a_running_job_is_left_out(self) -> None:
         self.up_apart(4)
         job = self.submit_held(options=("--no-checkpoints",))

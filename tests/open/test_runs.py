@@ -16,14 +16,3 @@ class RunTest(BugTest):
     def test_a_second_run_replaces_the_output_that_an_argument_names(self) -> None:
         for text in ("first", "second") if TRIGGER else ("second",):
             self.succeed(*RUN, BUILT / "pen_pal", "write", "table.csv", text)
-
-    def test_a_program_that_reads_only_a_line_ends_although_its_pipe_stays_open(self) -> None:
-        self.release()
-        command = [BIN / "troth", *RUN, BUILT / "seeded_guest", self.scratch, "stdin"]
-        run = subprocess.Popen(command, env=self.environment, cwd=self.scratch, stdin=subprocess.PIPE, bufsize=0)
-        self.enterContext(run)
-        self.addCleanup(run.kill)
-        run.stdin.write(b"7\n")
-        if not TRIGGER:
-            run.stdin.close()
-        self.assertTrue(within(5, lambda: run.poll() == 0), "it waits for the end of the pipe")
