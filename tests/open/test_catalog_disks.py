@@ -1,8 +1,6 @@
 """Old and damaged disks that the catalog still cannot tell from others."""
 
-import re
 import shutil
-import tarfile
 
 import test_releases
 from harness import eventually

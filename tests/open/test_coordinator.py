@@ -1,11 +1,9 @@
 """Open bugs of the coordinator and the queue."""
 
-import contextlib
 import pathlib
 import subprocess
 import time
 
-from bugs import TRIGGER
 from harness import BIN, eventually
 from test_isolated import IsolatedCase
 

@@ -1,9 +1,6 @@
 """What `troth jobs`, `status` and `why` print."""
 
-import subprocess
-
 from bugs import TRIGGER, BugTest
-from harness import BIN
 
 
 class ListingTest(BugTest):

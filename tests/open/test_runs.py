@@ -1,9 +1,6 @@
 """Programs that work when they are run directly, and not under `troth run`."""
 
-import subprocess
-
-from bugs import BUILT, TRIGGER, BugTest, within
-from harness import BIN
+from bugs import BUILT, TRIGGER, BugTest
 
 RUN = ("run", "--nodes", "1", "--workers", "1", "--")
 
