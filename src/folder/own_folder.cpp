@@ -73,10 +73,7 @@ std::partial_ordering log_against_birth(const fs::path& dir) {
 
 // Every start writes the address, whose time a copy may have kept.
 bool ran_before_birth(const fs::path& dir) {
-  struct statx state {};
-  return std::is_lt(log_against_birth(dir)) ||
-         (::statx(AT_FDCWD, (dir / address_file).c_str(), 0, STATX_MTIME, &state) == 0 &&
-          nanoseconds_of(state.stx_mtime) < home_of(dir).born);
+  return std::is_lt(log_against_birth(dir)) || is_older_than_its_folder(dir / address_file);
 }
 
 // For a folder with no Home. Each release has left a little more than the one before.
@@ -188,11 +185,25 @@ std::optional<bool> runs_in(const Tls& tls, const std::string& address, const fs
   }
 }
 
+Home launcher_at(const Tls& tls, const std::string& address) {
+  try {
+    return Connection(tls, address, std::chrono::seconds(2)).call("prove_folder").value("launcher", Home());
+  } catch (const Refusal&) {
+    return {};
+  }
+}
+
+bool is_older_than_its_folder(const fs::path& file) {
+  struct statx state {};
+  return ::statx(AT_FDCWD, file.c_str(), 0, STATX_MTIME, &state) == 0 &&
+         nanoseconds_of(state.stx_mtime) < home_of(file.parent_path()).born;
+}
+
 void prove_folder(Connection& caller, const fs::path& dir) {
   const fs::path file = dir / ("proof-" + security::random_hex(8));
   const std::shared_ptr<void> ending(nullptr, [&](void*) { discard(file); });
   const Descriptor made(file, O_WRONLY | O_CREAT);  // closed first, or NFS would leave a file behind
-  caller.send({{"file", file.filename()}, {"dir", fs::canonical(dir)}});
+  caller.send({{"file", file.filename()}, {"dir", fs::canonical(dir)}, {"launcher", launcher_of(dir)}});
   (void)caller.receive();
 }
 

@@ -45,7 +45,14 @@ void sign_lock(const Descriptor& lock, const fs::path& dir);
 // Whether the keeper at `address` runs in `dir`. None if it cannot show that.
 [[nodiscard]] std::optional<bool> runs_in(const Tls& tls, const std::string& address, const fs::path& dir);
 
-// The keeper's side of that. It keeps a file of a new name in `dir` until the caller hangs up.
+// What launcher_of() gives for the folder of that keeper, if it tells.
+[[nodiscard]] Home launcher_at(const Tls& tls, const std::string& address);
+
+// As a copy that has kept its time is.
+[[nodiscard]] bool is_older_than_its_folder(const fs::path& file);
+
+// The keeper's side of runs_in() and launcher_at(). It keeps a file of a new name in `dir` until the caller
+// hangs up.
 void prove_folder(Connection& caller, const fs::path& dir);
 
 }  // namespace troth::keeper
