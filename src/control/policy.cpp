@@ -283,7 +283,8 @@ void merge(Tally& into, const Tally& other) {
   into.waiting += other.waiting;
   into.ready += other.ready;
   // Only one machine counts them, but it may be heard through two relays.
-  if (other.groups.done + other.groups.out > into.groups.done + into.groups.out) into.groups = other.groups;
+  const auto count = [](const GroupTally& groups) { return groups.done + groups.out + groups.handed_back; };
+  if (count(other.groups) > count(into.groups)) into.groups = other.groups;
   into.memory_bytes += other.memory_bytes;
   into.peak_bytes += other.peak_bytes;
   into.network_bytes += other.network_bytes;

@@ -126,34 +126,46 @@ TROTH_JSON(Effort, tasks, work_seconds, fraction, parts)
 
 // A job's groups, as its dispatcher counts them.
 struct GroupTally {
-  std::uint64_t out = 0;  // that the trunk waits for
+  std::string dispatcher;  // random; "" until that is in charge
+  std::uint64_t out = 0;   // that the trunk waits for
   std::uint64_t running = 0;
-  std::uint64_t tasks = 0;  // these three are of those that run
-  std::uint64_t ready = 0;
+  std::uint64_t recovering = 0;  // that a fault has stopped, and that are yet to run again
+  std::uint64_t vacating = 0;    // that still need a machine which is leaving
+  std::uint64_t tasks = 0;       // that those which are out have finished and kept
+  std::uint64_t ready = 0;       // these three are of those that run
   std::uint64_t memory_bytes = 0;
+  double longest_task_seconds = 0;
   std::uint64_t done = 0;
   std::uint64_t restarts = 0;
   std::uint64_t moved = 0;
   std::uint64_t checkpoints = 0;
   std::uint64_t tasks_rerun = 0;
+  std::uint64_t cut_short = 0;    // that left a machine with work unsaved
+  std::uint64_t handed_back = 0;  // to the trunk
 
   // These only grow.
-  static constexpr std::array events{&GroupTally::done, &GroupTally::restarts, &GroupTally::moved,
-                                     &GroupTally::checkpoints, &GroupTally::tasks_rerun};
+  static constexpr std::array events{
+      &GroupTally::done,        &GroupTally::restarts,  &GroupTally::moved,      &GroupTally::checkpoints,
+      &GroupTally::tasks_rerun, &GroupTally::cut_short, &GroupTally::handed_back};
 
   bool operator==(const GroupTally&) const = default;
-  void operator+=(const GroupTally& more) {
-    for (const auto count : {&GroupTally::out, &GroupTally::running, &GroupTally::tasks, &GroupTally::ready,
-                             &GroupTally::memory_bytes})
-      this->*count += more.*count;
-    for (const auto count : events) this->*count += more.*count;
+  void add_events_of(const GroupTally& other) {
+    for (const auto count : events) this->*count += other.*count;
   }
   void keep_events_of(const GroupTally& other) {
     for (const auto count : events) this->*count = std::max(this->*count, other.*count);
   }
 };
-TROTH_JSON(GroupTally, out, running, tasks, ready, memory_bytes, done, restarts, moved, checkpoints,
-           tasks_rerun)
+TROTH_JSON(GroupTally, dispatcher, out, running, recovering, vacating, tasks, ready, memory_bytes,
+           longest_task_seconds, done, restarts, moved, checkpoints, tasks_rerun, cut_short, handed_back)
+
+// That a job keeps losing a long task to other jobs, and finishes none in between.
+struct Setback {
+  double since = 0;         // or 0
+  std::uint64_t tasks = 0;  // that it had finished
+  double longest_task_seconds = 0;
+};
+TROTH_JSON(Setback, since, tasks, longest_task_seconds)
 
 struct Copy {
   std::string machine;
@@ -232,14 +244,18 @@ struct JobRecord {
   Json result_figures;             // what `figures` are to be, while `result` is being copied
   double start_seconds = -1;       // from submission until an attempt first ran on every machine
   Json figures = Json::object();
-  Json history = Json::array();  // see History
-  std::uint32_t narrowings = 0;  // attempts that were no failures, and that clients do not count
-  GroupTally groups;             // the events of attempts that have ended
-  std::string ungrouped;         // why it has none any longer, or ""
+  Json history = Json::array();    // see History
+  std::uint32_t narrowings = 0;    // attempts that were no failures, and that clients do not count
+  GroupTally groups;               // the latest dispatcher's last word
+  GroupTally earlier_groups;       // the events of those before it
+  std::uint64_t groups_saved = 0;  // at least this many have their results in the checkpoint
+  std::string ungrouped;           // why it has none any longer, or ""
   bool places_inputs =
       false;  // large ones stay on their holders, which a program of an earlier release cannot bear
-  std::uint64_t undone_tasks = 0;            // just past where it last went back for its histories
-  double watched_since = 0;                  // by the Turn; or 0
+  std::uint64_t undone_tasks = 0;  // just past where it last went back for its histories
+  double watched_since = 0;        // by the Turn; or 0
+  Setback setback;
+  Json lessons;                              // see job_lessons.cpp
   std::set<std::string> out_writers;         // see Delivery
   std::string accepted_by_copy;              // see name_of_copy()
   std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
@@ -249,7 +265,8 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
            start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
-           exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks)
+           exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
+           groups_saved, setback, lessons)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
@@ -295,10 +312,13 @@ struct Presence {
 };
 TROTH_JSON(Presence, address, boot, state, failure_domain)
 
+// Why an attempt must give up a machine. Of several, the latest here counts.
+enum class Leave { retire, hold, yield, notice };
+
 // The machines on which a job may run groups.
 struct Crew {
   std::map<std::string, std::string> boots;  // by name
-  Names leaving;                             // their groups are to move
+  std::map<std::string, Leave> leaving;      // their groups are to move
   bool operator==(const Crew&) const = default;
 };
 TROTH_JSON(Crew, boots, leaving)
@@ -321,6 +341,7 @@ struct Order {
   std::string life;         // as in JobRecord; letters, digits and '-'
   double submitted_at = 0;  // by which earlier versions told the job's logs from a deleted job's
   std::uint32_t attempt = 0;
+  std::uint32_t narrowings = 0;  // as in JobRecord
   // Random, and "" between attempts. A number alone could recur, if a job's id is used again after it was
   // deleted or the catalog was rebuilt without its latest writes.
   std::string token;
@@ -345,7 +366,7 @@ struct Order {
   [[nodiscard]] bool is_abridged() const { return submission.program.hash.empty(); }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail)
+           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupRequest, serial, tasks, values, share)
 // One run may answer several requests.
 struct GroupResult {
   std::vector<std::uint64_t> serials;
-  std::string file;
+  std::string file;  // "" if the trunk is to run their tasks itself
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupResult, serials, file)
 

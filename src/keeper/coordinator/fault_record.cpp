@@ -71,4 +71,13 @@ Names FaultRecord::without_suspects(Names machines, const Names& candidates) con
   return machines;
 }
 
+void FaultRecord::list(Lessons& lessons) {
+  lessons.of_job("has_started", has_started_);
+  lessons.of_job("crash_sites", crash_sites_);
+  lessons.of_machines("failed_starts", failed_starts_);
+  lessons.of_machines("cannot_start", cannot_start_);
+  lessons.of_machines("failures", failures_);
+  lessons.of_machines("failing", failing_);
+}
+
 }  // namespace troth::keeper

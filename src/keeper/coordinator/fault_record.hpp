@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "control/records.hpp"
+#include "keeper/coordinator/lessons.hpp"
 
 namespace troth::keeper {
 
@@ -41,6 +41,8 @@ class FaultRecord {
     return crash_sites_.at(task).size();
   }
   [[nodiscard]] bool has_suspects() const { return !cannot_start_.empty() || !failing_.empty(); }
+
+  void list(Lessons& lessons);
 
  private:
   bool has_started_ = false;  // on any machine, ever

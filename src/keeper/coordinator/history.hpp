@@ -29,6 +29,12 @@ class History {
   void reopen();
   // The earlier ones are left out.
   void note_casualties(std::vector<Casualty> casualties);
+  // How many tasks its groups had kept from before.
+  void note_group_tasks(std::uint64_t tasks);
+  // Notes any groups that have been stopped between the two tallies, and when they all run again. The job
+  // then has `tasks_kept`.
+  void note_group_losses(const GroupTally& before, const GroupTally& after, std::uint64_t tasks_kept,
+                         double silent_at, double at);
 
  private:
   [[nodiscard]] bool lacks(const char* key) const {

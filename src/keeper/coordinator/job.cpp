@@ -38,7 +38,6 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
   tally.network_bytes = std::max(tally.network_bytes, earlier.network_bytes);
   tally.cpu_seconds = std::max(tally.cpu_seconds, earlier.cpu_seconds);
   tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
-  tally.groups.keep_events_of(earlier.groups);
   tally.fraction = std::max(tally.fraction, earlier.fraction);
   tally.parts.include(earlier.parts);
   return tally;
@@ -80,9 +79,11 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
   std::tie(spent.tasks, spent.cpu_seconds, spent.network_bytes) = record_.running;
   placement_.prefer(record_.checkpointed_on, record_.checkpoint_working);
   // An attempt that the last coordinator ran is over, but its machines have the checkpoint.
-  if (const Json* entry = leadership.tree.find(board_key(order_prefix, id));
-      entry != nullptr && entry->value("life", "") == record_.life) {
-    const Order order = *entry;
+  const Json* const ordered = leadership.tree.find(board_key(order_prefix, id));
+  const bool takes_over = ordered != nullptr && ordered->value("life", "") == record_.life;
+  use_lessons(takes_over ? Lessons::Use::read : Lessons::Use::read_after_restart);
+  if (takes_over) {
+    const Order order = *ordered;
     stopped_because = order.stopped_because;
     if (const Json* crew = leadership.tree.find(board_key(crew_prefix, id))) crew_.inherit(crew->get<Crew>());
     if (order.working > 0) latest_ = order.machines;
@@ -97,6 +98,8 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
     for (const auto& [name, entry] : leadership.roster.entries()) checkpointed_on_.push_back(name);
   }
   note_spent(spent);
+  note_groups(spent.groups);
+  if (record_.held && !latest_.empty()) waiting_ = last_failure_ + unsaved_work;
   history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
 }
 
@@ -104,14 +107,24 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
 void Job::note_spent(const Tally& tally) {
   record_.peak_bytes = tally.peak_bytes;
   record_.earlier_tasks += tally.tasks;
-  record_.groups.keep_events_of(tally.groups);
   record_.earlier_cpu_seconds += tally.cpu_seconds;
   record_.earlier_network_bytes += tally.network_bytes;
   if (tally.fraction >= 0 || tally.parts.count != 0)
     record_.checkpoint_effort.fraction = std::max(record_.checkpoint_effort.fraction, 0.0);
 }
 
+void Job::use_lessons(Lessons::Use use) {
+  Lessons lessons(record_.lessons, use, now());
+  restarts_.list(lessons);
+  crew_.list(lessons);
+  lessons.of_machines("refusal", refusal_);
+  lessons.of_machines("root_at", root_at_);
+  lessons.of_machines("missed_at", missed_at_);
+}
+
 void Job::save(Action then) {
+  record_.lessons = nullptr;
+  if (record_.attempts > 0 && !has_ended(record_.state)) use_lessons(Lessons::Use::write);
   const Tally tally = current_ ? current_->tally : Tally();
   record_.running = {tally.tasks, tally.cpu_seconds, tally.network_bytes};
   saved_at_ = now();
@@ -142,6 +155,10 @@ void Job::note_watched(Duration time) {
   save();
 }
 
+void Job::note_turn() {
+  if (record_.setback.since > 0) record_.setback.since = unix_seconds();
+}
+
 void Job::pack_report() {
   ended_at_ = saved_.submitted_at + saved_.figures.value("seconds", 0.0);
   report_ = to_text(Json::array({saved_.figures, saved_.history}));
@@ -165,7 +182,7 @@ void Job::publish(std::string_view prefix, Json value) {
 
 void Job::advance(const Tallies& tallies) {
   if (!has_ended(record_.state)) guard_inputs();
-  if (!has_ended(record_.state)) tend_crew();
+  if (!has_ended(record_.state)) review_crew();
   if (const std::size_t up = up_when_missed_ ? leadership_.roster.count_up() : 0;
       up > up_when_missed_.value_or(0)) {
     up_when_missed_ = up;
@@ -176,13 +193,18 @@ void Job::advance(const Tallies& tallies) {
   if (has_ended(record_.state)) return;
   if (!current_) restarts_.note_waiting(now());
   if (!current_) return shelter_checkpoint();
-  if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) {
-    current_->tally = with_spent_of(current_->tally, own->second);
-    current_->progress.note(current_->tally, now());
-    if (writes_ == 0 && now() > saved_at_ + tally_period) save();
-  }
-  if (current_->signal.finishing) return finish();
-  drive();
+  if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) hear(own->second);
+  if (!current_->ending) watch_trunk();
+  if (!current_->ending) current_->signal.finishing ? finish() : drive();
+  if (const std::optional<Ending> ending = current_ ? current_->ending : std::nullopt)
+    ending->kind == Ending::Kind::fails_job ? end("failed", ending->reason) : close_attempt(*ending);
+}
+
+void Job::hear(const Tally& tally) {
+  current_->tally = with_spent_of(current_->tally, tally);
+  current_->progress.note(current_->tally, now());
+  note_groups(tally.groups);
+  if (writes_ == 0 && now() > saved_at_ + tally_period) save();
 }
 
 void Job::record_copies(const BlobReplicator& files) {
@@ -300,7 +322,7 @@ Json Job::spent_figures() const {
           {"cpu_seconds", record_.earlier_cpu_seconds},
           {"network_bytes", record_.earlier_network_bytes},
           {"cores", record_.cores},
-          {"groups", group_figures({})},
+          {"groups", group_figures()},
           {"peak_bytes", record_.peak_bytes},
           {"machines", record_.history.empty() ? Json(0) : record_.history.back().at("machines")},
           {"start_seconds", record_.start_seconds < 0 ? Json() : Json(record_.start_seconds)}};
@@ -372,10 +394,9 @@ Json Job::final_figures() const {
   Json figures = current_->figures;
   Usage usage = current_->run.usage();
   const auto restored = figures.value("restored_tasks", std::uint64_t{0});
-  const auto groups = figures.value("groups", GroupTally());
-  figures["groups"] = group_figures(groups);
-  figures["tasks_rerun"] = record_.earlier_tasks - std::min(record_.earlier_tasks, restored) +
-                           std::max(record_.groups.tasks_rerun, groups.tasks_rerun);
+  figures["groups"] = group_figures();
+  figures["tasks_rerun"] =
+      record_.earlier_tasks - std::min(record_.earlier_tasks, restored) + all_groups().tasks_rerun;
   figures["cpu_seconds"] = record_.earlier_cpu_seconds + usage.cpu_seconds;
   figures["peak_bytes"] = usage.private_bytes + std::clamp(figures.value("peak_heap_bytes", std::uint64_t{0}),
                                                            usage.least_shared_bytes, usage.most_shared_bytes);
@@ -399,7 +420,8 @@ void Job::end(const std::string& state, const std::string& error) {
   note_casualties();
   latest_ = Names();
   if (state != "done") {
-    if (current_) stop("");
+    if (current_) close_attempt({});
+    record_.groups.out = 0;
     result_.reset();
     record_.figures = spent_figures();
     if (state == "cancelled" && !record_.result.hash.empty())
@@ -515,7 +537,7 @@ Json Job::summary() const {
   summary["input_copies"] = saved_.copies;
   summary["last_failure"] = last_failure_;
   if (record_.attempts == saved_.attempts) summary["history"] = record_.history;
-  summary["waiting"] = waiting_;
+  summary["waiting"] = leave_of_all() && crew_.is_vacating() ? "saving the work of its groups" : waiting_;
   summary["waits_for"] = waits_for_;
   summary["held"] = saved_.held;
   if (delivery_) summary["out_token"] = delivery_->token();
@@ -534,13 +556,14 @@ Json Job::summary() const {
   const Tally tally = current_ ? current_->tally : Tally();
   summary.update({{"network_bytes", record_.earlier_network_bytes + tally.network_bytes},
                   {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds}});
-  summary["groups"] = group_figures(tally.groups);
+  summary["groups"] = group_figures();
+  summary["tasks"] = count_tasks();
+  if (tally.groups.recovering > 0) summary["seconds_left"] = nullptr;
   if (!current_) return summary;
   summary.update({{"tasks_waiting", tally.waiting},
                   {"tasks_ready", tally.ready},
                   {"memory_bytes", tally.memory_bytes},
                   {"cores", current_->run.cores(own_machines())},
-                  {"tasks", current_->progress.total().tasks + tally.groups.tasks},
                   {"machines", own_machines().size()}});
   if (!tally.note.empty()) summary["note"] = tally.note;
   if (current_->signal.finishing && !result_->problem().empty()) {

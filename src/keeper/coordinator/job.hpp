@@ -9,10 +9,11 @@
 //    if a machine has it.
 // 4. A stopped cluster gives out only a result whose job can never run again. So its copies are provisional
 //    until the catalog has the job as done, and clients hear of that after the holders.
+// 5. An attempt stops only at the end of advance(), or with its job. What outlasts it is in the record.
 #pragma once
 
+#include "keeper/coordinator/cuts.hpp"
 #include "keeper/coordinator/delivery.hpp"
-#include "keeper/coordinator/final_cut.hpp"
 #include "keeper/coordinator/found_result.hpp"
 #include "keeper/coordinator/history.hpp"
 #include "keeper/coordinator/job_crew.hpp"
@@ -25,6 +26,14 @@ namespace troth::keeper {
 
 inline constexpr const char* stopped_to_grow = "more machines can join";
 inline constexpr const char* stopped_to_narrow = "it leaves its machines to its groups";
+
+// Machines often come several at a time, and so do urgent jobs.
+[[nodiscard]] inline Demand demand_to_grow() {
+  return {.reason = stopped_to_grow,
+          .delay = std::chrono::seconds(2),
+          .patience = FinalCut::longest_patience / 3,
+          .forced = false};
+}
 
 class Account;
 
@@ -57,6 +66,7 @@ class Job {
   void follow(const Grant& grant, const Bid& bid, const Fleet& fleet);
   // For how long the Turn has watched it, which the next coordinator must know.
   void note_watched(Duration time);
+  void note_turn();
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
   // What the machines that are leaving ask of its attempt, from now on.
   void set_departure(std::optional<Demand> demand) { current_->departure = std::move(demand); }
@@ -76,7 +86,9 @@ class Job {
   [[nodiscard]] bool is_saving() const { return writes_ > 0; }
 
   [[nodiscard]] bool accepted() const { return accepted_; }
-  [[nodiscard]] std::string state() const { return saved_.held && !current_ ? "held" : saved_.state; }
+  [[nodiscard]] std::string state() const {
+    return saved_.held && !current_ && !crew_.is_vacating() ? "held" : saved_.state;
+  }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
   [[nodiscard]] bool is_copying_inputs() const { return inputs_->is_copying(); }
   // Why it will never be accepted, or "".
@@ -110,6 +122,7 @@ class Job {
 
  private:
   void save(Action then = {});
+  void use_lessons(Lessons::Use use);
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
   [[nodiscard]] std::vector<KeptFiles*> kept_sets() const;
@@ -124,17 +137,21 @@ class Job {
   [[nodiscard]] Json spent_figures() const;
   void record_copies(const BlobReplicator& files);
   [[nodiscard]] bool awaits_audits();
+  void hear(const Tally& tally);
   void drive();
   bool handle_trouble();
   void handle(std::vector<Finding> findings, const std::string& lost = "");
   void begin_attempt(Placement::Choice choice);
   [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
   [[nodiscard]] bool may_begin(const Fleet& fleet);
+  // The fewest machines that would repay a restart.
+  [[nodiscard]] std::size_t least_worth_growing_to() const;
   void bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const;
   [[nodiscard]] std::optional<Demand> demand() const;
-  // These return whether the attempt has stopped.
+  void note_setback();
+  // These return whether the attempt is to stop.
   bool gives_way();
-  bool gives_way_at_commit(std::int64_t epoch);
+  bool follow(Cuts::Outcome outcome, const std::optional<Demand>& asked);
   void order_attempt();
   bool awaits_parts();
   void shelter_checkpoint();
@@ -146,14 +163,18 @@ class Job {
   [[nodiscard]] bool allows_groups() const;
   [[nodiscard]] JobCrew::Look crew_look() const;
   [[nodiscard]] Names own_machines() const;  // the attempt's and the crew's
-  void tend_crew();
-  void review_crew();  // the part of that which never stops the attempt
+  // Why all of the crew must go, if it must.
+  [[nodiscard]] std::optional<Leave> leave_of_all() const;
+  void watch_trunk();
+  void review_crew();
+  void find_stray_groups();
+  void note_unsaved_groups();
   void publish_crew();
-  void bid_for_crew(Bid& bid, const Fleet& fleet, const SharedNames& usual);
   // Returns whether that is enough, so that the attempt can go on.
   bool crew_follows(const Grant& grant);
-  // Returns those on which the trunk is to start.
-  Names seat_crew(const Names& machines);
+  // Those of the job's `machines` on which its trunk is to start.
+  [[nodiscard]] Names seat_trunk(const Names& machines) const;
+  void seat_crew(Names machines);
   // One machine's fault is about to stop the attempt on all.
   void note_wasted_start();
   // Gives a narrow trunk another machine for its copies, with no restart. Returns false if it cannot.
@@ -161,7 +182,11 @@ class Job {
   [[nodiscard]] std::optional<Demand> demand_of_crew() const;
   void ungroup(const std::string& why);
   void enter_in_history(const Order& order);
-  [[nodiscard]] Json group_figures(const GroupTally& latest) const;
+  // These are in job_group_figures.cpp.
+  void note_groups(GroupTally latest);
+  [[nodiscard]] GroupTally all_groups() const;
+  [[nodiscard]] std::uint64_t count_tasks() const;  // that are finished and kept
+  [[nodiscard]] Json group_figures() const;
   void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;
 
   void bench(const Names& machines);
@@ -171,14 +196,22 @@ class Job {
   [[nodiscard]] bool spares_checkpoint();
   bool awaits_checkpoint();
   bool check_identities();
-  [[nodiscard]] bool should_regain_histories() const;
   void settle_checkpoint();
-  void note_progress();
   void finish();
   void note_running();
   void note_spent(const Tally& tally);
   void note_casualties();
-  void stop(const std::string& reason, bool gave_way = false);
+  struct Ending {
+    enum class Kind { fault, gives_way, fails_job };
+
+    std::string reason;
+    Kind kind = Kind::fault;
+  };
+  // These three only decide, so the attempt stays for their callers. The first decision stands.
+  void stop(std::string reason, Ending::Kind kind = Ending::Kind::fault);
+  void give_way(std::string reason) { stop(std::move(reason), Ending::Kind::gives_way); }
+  void fail(std::string error) { stop(std::move(error), Ending::Kind::fails_job); }
+  void close_attempt(const Ending& ending);
   void end(const std::string& state, const std::string& error);
   void publish(std::string_view prefix, Json value);
   [[nodiscard]] double seconds() const;
@@ -198,10 +231,7 @@ class Job {
     bool failed_to_save = false;  // since its last checkpoint
     Instant examined_at;
     Instant committed_at;
-    std::optional<std::uint64_t> tasks_at_commit;
     double restored_seconds = 0;
-    std::int64_t settled_epoch = -1;
-    std::optional<Instant> complained_at;
     std::set<std::string> audited;  // the machines that have checked their files since the result was made
     Json figures;
     Tally tally;
@@ -209,7 +239,11 @@ class Job {
     std::string moving_problem;
     std::optional<Demand> departure;
     std::optional<Demand> reallotment;
-    FinalCut final_cut;
+    bool is_short = false;          // of the machines that its --machines asks for, counting its crew
+    bool groups_lost_work = false;  // in giving way
+    double crew_silent_at = 0;      // of the first machine whose loss the dispatcher has yet to report
+    Cuts cuts{began};
+    std::optional<Ending> ending;
   };
 
   Leadership& leadership_;
@@ -243,7 +277,8 @@ class Job {
   RestartPolicy restarts_{record_, placement_};
   JobCrew crew_;
   std::optional<Crew> published_crew_;
-  std::uint64_t crew_version_ = 0;   // of the roster
+  std::uint64_t crew_version_ = 0;  // of the roster
+  std::optional<Leave> reviewed_leave_;
   std::set<std::string> reclaimed_;  // of the crew, by other jobs
   bool deleting_ = false;
   bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
@@ -251,8 +286,6 @@ class Job {
   Instant missed_at_;                          // when that wait began
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
   unsigned searches_ = 0;                      // for the rest of it, during that wait
-  unsigned spoilt_moves_ =
-      0;  // attempts since the last checkpoint that were given parts, and found one damaged
   Instant not_before_;
   std::string waiting_;
   Names waits_for_;                       // jobs

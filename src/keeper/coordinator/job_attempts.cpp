@@ -19,7 +19,6 @@ namespace {
 
 constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
 constexpr Duration longest_wait_for_checkpoint = 10min;
-constexpr Duration most_undone_for_histories = 10min;
 constexpr Duration partition_patience = 2min;
 constexpr Duration straggler_patience = 3s;
 
@@ -62,6 +61,7 @@ Order Job::whole_order() const {
           .life = saved_.life,
           .submitted_at = saved_.submitted_at,
           .attempt = saved_.attempts,
+          .narrowings = saved_.narrowings,
           .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
           .is_trunk = allows_groups()};
@@ -73,7 +73,8 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.working = choice.working;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
   order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists());
-  if (crew_.exists()) order.job_width = static_cast<std::uint32_t>(crew_.record()->boots.size());
+  if (crew_.wants_narrow_trunk())
+    order.job_width = static_cast<std::uint32_t>(std::max<std::size_t>(crew_.count_staying(), 1));
   for (const std::string& name : order.machines)
     order.boots.push_back(leadership_.roster.find(name)->report.member.boot);
   for (const Copy& copy : record_.copies) {
@@ -90,6 +91,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   latest_ = order.machines;
   latest_began_ = now();
   enter_in_history(order);
+  order.narrowings = record_.narrowings;
   order.token = security::random_hex(8);
   record_.state = "running";
   current_ = std::make_unique<Current>(Current{Run(leadership_.roster, order),
@@ -128,6 +130,8 @@ void Job::drive() {
   }
   current_->signal.finishing = true;
   current_->figures = root.figures;
+  note_groups(root.figures.value("groups", GroupTally()));
+  record_.groups.out = record_.groups.tasks = 0;
   publish(signal_prefix, current_->signal);
   std::vector<Blob> segments;
   segments.reserve(root.segments.size());
@@ -155,8 +159,6 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
   using Step = RestartPolicy::Step;
   const Run& run = current_->run;
   Roster& roster = leadership_.roster;
-  if (current_->was_given_parts && !findings.empty() && findings.front().verdict.trouble == Trouble::bad_part)
-    ++spoilt_moves_;
   const RestartPolicy::Decision decision =
       restarts_.decide({.now = now(),
                         .fleet = roster.fleet(),
@@ -168,7 +170,8 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
                         .some_started = run.count_with(&Share::started) > 0,
                         .all_started = !current_->identity.empty(),
                         .restored = current_->restores,
-                        .is_narrow_trunk = crew_.wants_narrow_trunk()});
+                        .is_narrow_trunk = crew_.wants_narrow_trunk(),
+                        .was_given_parts = current_->was_given_parts});
   not_before_ = now() + decision.delay;
   if (decision.doubts_inputs) inputs_->doubt(run.working());
   roster.sit_out(decision.sits_out, decision.bench);
@@ -180,7 +183,7 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       if (!std::exchange(current_->signal.failing, true)) publish(signal_prefix, current_->signal);
       return set_waiting(decision.reason);
     case Step::fail:
-      return end("failed", decision.reason);
+      return fail(decision.reason);
     case Step::ungroup:
       return ungroup(decision.reason);
     case Step::restart_on_more:
@@ -197,7 +200,7 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
     case Step::restart_with_copies:
       record_.places_inputs = false;
       ++record_.narrowings;
-      return stop(decision.reason, true);
+      return give_way(decision.reason);
     case Step::restart:
       if (!lost.empty() || !decision.sits_out.empty()) note_wasted_start();
       break;
@@ -273,6 +276,9 @@ bool Job::awaits_checkpoint() {
   const std::string& problem = current_->moving_problem;
   if (++searches_ == 1 && current_->run.order().working < up) {
     stop("a machine that was left out may have the rest of the checkpoint");
+  } else if (!problem.empty() && crew_.wants_narrow_trunk() && record_.checkpoint_working > 1) {
+    crew_.try_wide_trunk();
+    stop("its checkpoint has not reached one machine, since " + problem);
   } else if (!problem.empty() && (searches_ < least_searches || now() < *root_at_)) {
     not_before_ = now() + 1s;
     stop("its checkpoint has not reached its machines, since " + problem);
@@ -288,7 +294,7 @@ bool Job::awaits_checkpoint() {
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
                          record_.submission.id));
   }
-  return !current_;
+  return current_->ending.has_value();
 }
 
 bool Job::check_identities() {
@@ -318,7 +324,7 @@ bool Job::check_identities() {
     if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0 &&
         (count_letters(true) == 0 || record_.start_seconds < 0)) {
       if (const std::string code = code_that_differs(identities.front(), identity); !code.empty()) {
-        end("failed", launch::changed_code_error(code));
+        fail(launch::changed_code_error(code));
         return false;
       }
       // The checkpoint came from an earlier cluster, whose machines were of another kind.
@@ -354,43 +360,36 @@ bool Job::spares_checkpoint() {
     return false;
   }
   if (placement_.has_enough(leadership_.roster.fleet())) {
-    stop(stopped_to_grow, true);
+    give_way(stopped_to_grow);
   } else {
-    current_->signal.abandoned_epoch = current_->settled_epoch;
+    current_->cuts.abandon(current_->tally.epoch, current_->signal);
     publish(signal_prefix, current_->signal);
   }
   return true;
 }
 
-// Only running again brings back a history that a disk refused. That is a sure loss against a possible one,
-// so it must be small. No task is undone twice, in case the job fills the disk itself.
-bool Job::should_regain_histories() const {
-  return current_->tally.histories_would_fit && !current_->tally.histories_would_not_fit &&
-         !current_->on_trial &&
-         now() < std::max(current_->began, current_->committed_at) + most_undone_for_histories &&
-         record_.checkpoint_effort.tasks >= record_.undone_tasks;
-}
-
 void Job::settle_checkpoint() {
-  if (should_regain_histories()) {
+  const Tally& tally = current_->tally;
+  Cuts& cuts = current_->cuts;
+  // No task is undone twice, in case the job fills the disk itself.
+  if (cuts.should_regain_histories(tally, now()) && !current_->on_trial &&
+      record_.checkpoint_effort.tasks >= record_.undone_tasks) {
     record_.undone_tasks = current_->progress.total().tasks + 1;
     return stop("a disk has room again for histories that it refused, so the job goes back to save them");
   }
-  const Tally& tally = current_->tally;
   const Order& order = current_->run.order();
-  if (tally.failed_epoch > current_->settled_epoch) {
+  if (cuts.has_failed(tally)) {
     // Only at the first failure does a new attempt lose little.
     if (!std::exchange(current_->failed_to_save, true) && tally.uncopied_epoch == tally.failed_epoch &&
         order.machines.size() > order.working &&
         placement_.replace_spare(order.machines.front(), order.machines.back(), leadership_.roster.fleet()) &&
         !changes_spare())
       return stop(order.machines.back() + " takes no copy of a checkpoint");
-    current_->signal.abandoned_epoch = current_->settled_epoch = tally.failed_epoch;
+    cuts.abandon(tally.failed_epoch, current_->signal);
     publish(signal_prefix, current_->signal);
   }
-  if (tally.epoch <= current_->settled_epoch || !all_safe(tally, order.working)) return;
+  if (!cuts.is_safe(tally, order.working)) return;
   if (!current_->signal.paused && now() < current_->committed_at + leadership_.commit_gap) return;
-  current_->settled_epoch = tally.epoch;
   if (spares_checkpoint()) return;
   record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
   record_holders(order.machines);
@@ -402,7 +401,12 @@ void Job::settle_checkpoint() {
   record_.checkpoint_effort = current_->progress.total();
   root_at_.reset();
   record_.identity = current_->identity;
-  note_progress();
+  if (cuts.commit(tally, now())) {
+    restarts_.note_checkpoint();
+    bench(placement_.faults().note_progress());
+  }
+  if (count_tasks() > record_.setback.tasks) record_.setback = {};
+  if (record_.groups.out == 0) record_.groups_saved = all_groups().done;
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   crew_.note_commit();
@@ -411,23 +415,12 @@ void Job::settle_checkpoint() {
   save([this, checkpoint = record_.checkpoint] {
     if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
     checkpointed_on_ = current_->run.order().machines;
-    if (gives_way_at_commit(checkpoint.epoch)) return;
+    const std::optional<Demand> asked = demand();
+    if (follow(current_->cuts.give_way_at_commit(asked, checkpoint.epoch, current_->tally), asked)) return;
     current_->signal.committed = checkpoint;
     current_->signal.seconds_between_losses = seconds_between_losses(record_.history, unix_seconds());
     publish(signal_prefix, current_->signal);
   });
-}
-
-// A checkpoint passes running tasks, so by itself it does not show that the job gets past what stopped it.
-// One that rests, as for a message, has nothing to get past.
-void Job::note_progress() {
-  const Tally& tally = current_->tally;
-  const std::optional<std::uint64_t> before = std::exchange(current_->tasks_at_commit, tally.tasks);
-  const bool rests = before && tally.passing_epoch != tally.epoch && tally.ready == 0;
-  if (tally.tasks == before.value_or(0) && !rests) return;
-  restarts_.note_checkpoint();
-  bench(placement_.faults().note_progress());
-  spoilt_moves_ = 0;
 }
 
 // Requires: every machine has started its nodes.
@@ -450,7 +443,12 @@ void Job::note_casualties() {
   history().note_casualties(std::move(casualties));
 }
 
-void Job::stop(const std::string& reason, bool gave_way) {
+void Job::stop(std::string reason, Ending::Kind kind) {
+  if (!current_->ending) current_->ending = {std::move(reason), kind};
+}
+
+void Job::close_attempt(const Ending& ending) {
+  const std::string& reason = ending.reason;
   history().end(reason, unix_seconds());
   note_casualties();
   if (!reason.empty())
@@ -468,10 +466,12 @@ void Job::stop(const std::string& reason, bool gave_way) {
   sheltered_version_ = 0;
   shelters_at_ = now() + tick_period;  // the next attempt usually begins first
   Order idle = idle_order();
-  idle.gave_way = gave_way;
+  idle.gave_way = ending.kind == Ending::Kind::gives_way;
   idle.stopped_because = reason.substr(0, reason.find('\n'));
   publish(order_prefix, idle);
   publish(layout_prefix, nullptr);
+  crew_version_ = 0;
+  review_crew();
   if (!reason.empty()) save();  // a job that ends saves by itself
   leadership_.wake();
 }

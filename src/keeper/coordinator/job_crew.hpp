@@ -3,6 +3,8 @@
 #pragma once
 
 #include "control/policy.hpp"
+#include "keeper/coordinator/final_cut.hpp"
+#include "keeper/coordinator/lessons.hpp"
 
 namespace troth::keeper {
 
@@ -10,9 +12,9 @@ class JobCrew {
  public:
   struct Condition {
     std::string boot;  // "" if it is down
-    bool leaves = false;
-    bool runs_group = false;
-    Duration patience = std::chrono::seconds(10);  // for its final cut
+    std::optional<Leave> leaves;
+    bool has_group = false;
+    Duration patience = FinalCut::longest_patience;  // for its final cut
   };
   using Look = std::function<Condition(const std::string& machine)>;
 
@@ -21,15 +23,20 @@ class JobCrew {
   [[nodiscard]] const std::optional<Crew>& record() const { return crew_; }
   // In NaturalOrder.
   [[nodiscard]] Names machines() const;
-  [[nodiscard]] bool is_vacating() const { return crew_ && !crew_->leaving.empty(); }
+  [[nodiscard]] std::size_t count_staying() const {
+    return crew_ ? crew_->boots.size() - crew_->leaving.size() : 0;
+  }
+  // Whether a machine is leaving for that reason, or a more urgent one.
+  [[nodiscard]] bool is_vacating(Leave least = Leave::retire) const;
   [[nodiscard]] bool wants_narrow_trunk() const { return is_narrow_; }
 
-  void inherit(Crew crew);
+  void inherit(Crew crew) { crew_ = std::move(crew); }
   void disband() { crew_.reset(); }
   void replace(const Names& machines, const Look& look);
   void add(const Names& machines, const Look& look);
-  // Lets go of those that are lost, and of those that leave once their groups have moved.
-  void review(const Look& look, Instant now);
+  // Lets go of those that are lost, and of those that leave once their groups have moved. Returns whether
+  // the time of one was up before that.
+  bool review(const Look& look, Instant now);
 
   struct Trunk {
     std::size_t machines = 1;
@@ -43,13 +50,18 @@ class JobCrew {
   // which is enough if it has groups.
   void note_loss(std::size_t machines);
   void note_commit() { wasted_starts_ = 0; }
+  // For now: it has work for more, or its checkpoint has not reached one machine.
+  void try_wide_trunk();
   // For good: it did not fit on one machine.
   void widen_trunk();
 
+  void list(Lessons& lessons);
+
  private:
   std::optional<Crew> crew_;
-  std::map<std::string, Instant> leaving_since_;
+  std::map<std::pair<std::string, Leave>, Instant> leaving_since_;
   bool is_narrow_ = false;
+  bool is_large_ = false;  // for one machine
   bool has_replayed_ = false;
   std::size_t wasted_starts_ = 0;          // of machines, since the last commit
   Instant misfit_since_ = Instant::max();  // the trunk has been the wrong width

@@ -9,22 +9,49 @@
 
 namespace troth::keeper {
 
+namespace {
+
+bool has_group(const Roster::Entry& machine, const std::string& job) {
+  const auto share = machine.report.shares.find(job);
+  return share != machine.report.shares.end() && share->second.has_group;
+}
+
+}  // namespace
+
 // A later cluster could not resume a group, and a trace is of one attempt.
 bool Job::allows_groups() const {
   return record_.submission.checkpoints && !record_.submission.trace &&
          !leadership_.machine.config.leaves_checkpoints && record_.ungrouped.empty();
 }
 
+std::optional<Leave> Job::leave_of_all() const {
+  if (record_.held) return Leave::hold;
+  if (current_ ? current_->is_short : placement_.is_aside()) return Leave::yield;
+  return std::nullopt;
+}
+
 JobCrew::Look Job::crew_look() const {
-  return [this](const std::string& name) -> JobCrew::Condition {
-    const Roster::Entry* const entry = leadership_.roster.find(name);
+  const Roster& roster = leadership_.roster;
+  const Roster::Entry* const root = latest_.empty() ? nullptr : roster.find(latest_.front());
+  const bool is_hopeless = !current_ && leave_of_all() && (root == nullptr || root->state == "down");
+  return [this, &roster, is_hopeless,
+          moves = std::optional<bool>()](const std::string& name) mutable -> JobCrew::Condition {
+    const Roster::Entry* const entry = roster.find(name);
     if (entry == nullptr || entry->state == "down") return {};
-    const auto share = entry->report.shares.find(record_.submission.id);
-    JobCrew::Condition condition{
-        entry->report.member.boot,
-        record_.held || leadership_.roster.is_retiring(name) || reclaimed_.contains(name),
-        share != entry->report.shares.end() && !share->second.group_pids.empty()};
-    if (entry->has_notice()) condition.patience = to_duration(entry->report.notice_seconds / 2);
+    JobCrew::Condition condition{entry->report.member.boot, leave_of_all(),
+                                 has_group(*entry, record_.submission.id)};
+    if (entry->has_notice()) {
+      condition.leaves = Leave::notice;
+      condition.patience = to_duration(entry->report.notice_seconds / 2);
+    } else if (reclaimed_.contains(name)) {
+      condition.leaves = Leave::yield;
+    } else if (!condition.leaves && roster.is_retiring(name)) {
+      if (!moves) moves = can_move();
+      if (*moves) condition.leaves = Leave::retire;
+      // Otherwise no dispatcher is at work on it.
+      if (record_.groups.vacating > 0) condition.patience = to_duration(HUGE_VAL);
+    }
+    if (is_hopeless) condition.patience = {};
     return condition;
   };
 }
@@ -36,31 +63,61 @@ Names Job::own_machines() const {
   return {all.begin(), all.end()};
 }
 
-void Job::tend_crew() {
-  if (current_ && current_->running_since && !current_->signal.finishing && !current_->signal.paused) {
-    const Order& order = current_->run.order();
-    const Roster::Entry* const root = leadership_.roster.find(order.machines.front());
-    if (!crew_.exists() && current_->tally.groups.out > 0)
-      crew_.replace(current_->run.working(), crew_look());
-    // What it has told its user is not worth doing again, however cheap.
-    const double work_seconds = count_letters(true) > 0 ? HUGE_VAL : current_->progress.total().work_seconds;
-    if (root != nullptr && crew_.watch_trunk({order.working, root->report.member.memory_bytes, work_seconds},
-                                             current_->tally, now())) {
-      record_.checkpoint = {};
-      record_.checkpoint_seconds = 0;
-      publish_crew();
-      stop(stopped_to_narrow, true);
-    }
+void Job::watch_trunk() {
+  if (current_->signal.finishing) return;
+  if (!crew_.exists() && current_->tally.groups.out > 0 && current_->run.order().is_trunk) {
+    crew_.replace(current_->run.working(), crew_look());
+    crew_version_ = 0;
+    review_crew();
   }
-  review_crew();
+  const Order& order = current_->run.order();
+  const Roster::Entry* const root = leadership_.roster.find(order.machines.front());
+  if (!current_->running_since || current_->signal.paused || root == nullptr) return;
+  // What it has told its user is not worth doing again, however cheap.
+  const double work_seconds = count_letters(true) > 0 ? HUGE_VAL : current_->progress.total().work_seconds;
+  if (crew_.watch_trunk({order.working, root->report.member.memory_bytes, work_seconds}, current_->tally,
+                        now())) {
+    record_.checkpoint = {};
+    record_.checkpoint_seconds = 0;
+    give_way(stopped_to_narrow);
+  }
+}
+
+// An attempt may stop before its crew is named, and a new coordinator may not have heard of that.
+void Job::find_stray_groups() {
+  Names machines;
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    if (entry.state != "down" && has_group(entry, record_.submission.id)) machines.push_back(name);
+  }
+  if (!machines.empty()) crew_.replace(machines, crew_look());
 }
 
 void Job::review_crew() {
+  if (record_.attempts == 0 || has_ended(record_.state)) return;
+  const Roster& roster = leadership_.roster;
+  const std::optional<Leave> leave = leave_of_all();
   // Reports come at each start of a group, and only a machine that is leaving need be looked at for those.
-  if (std::exchange(crew_version_, leadership_.roster.version()) != crew_version_ || crew_.is_vacating() ||
-      record_.held || !reclaimed_.empty())
-    crew_.review(crew_look(), now());
+  if (crew_version_ != roster.version() || reviewed_leave_ != leave || crew_.is_vacating() ||
+      !reclaimed_.empty()) {
+    crew_version_ = roster.version();
+    reviewed_leave_ = leave;
+    if (leave && !current_ && !crew_.exists() && allows_groups()) find_stray_groups();
+    for (const std::string& name : current_ ? crew_.machines() : Names()) {
+      if (const Roster::Entry* const entry = roster.find(name);
+          entry != nullptr && entry->state == "down" && has_group(*entry, record_.submission.id))
+        current_->crew_silent_at = entry->heard_before_that;
+    }
+    if (crew_.review(crew_look(), now())) note_unsaved_groups();
+  }
   publish_crew();
+}
+
+void Job::note_unsaved_groups() {
+  if (current_) {
+    current_->groups_lost_work = true;
+  } else if (record_.held) {
+    waiting_ = std::string("it is held") + unsaved_work;
+  }
 }
 
 void Job::publish_crew() {
@@ -72,43 +129,44 @@ void Job::publish_crew() {
   publish(crew_prefix, std::move(entry));
 }
 
-// A crew grows without a restart, so any one machine is worth having.
-void Job::bid_for_crew(Bid& bid, const Fleet& fleet, const SharedNames& usual) {
-  if (!current_) {
-    if (!bid.claims || record_.held) crew_.replace({}, crew_look());
-    if (const Names machines = crew_.machines(); !machines.empty()) bid.machines = machines;
-    return publish_crew();
-  }
-  // The trunk's come first, since the last are the first to be taken.
-  const Names all = own_machines();
-  bid.machines = choose_machines(bid.machines, all, all.size());
-  bid.most = record_.submission.machines == 0 ? fleet.size() : record_.submission.machines;
-  bid.least = bid.machines.size() + 1;
-  bid.acceptable = bid.gives_way && bid.least <= bid.most ? placement_.accepted_of(fleet, usual) : nullptr;
-}
-
 bool Job::crew_follows(const Grant& grant) {
   reclaimed_.clear();
   if (grant.action == Grant::Action::give_way)
     reclaimed_.insert(grant.machines.begin(), grant.machines.end());
-  if (grant.action == Grant::Action::grow) crew_.add(grant.machines, crew_look());
-  const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
-  const bool suffices = std::ranges::none_of(current_->run.working(), is_reclaimed) &&
-                        own_machines().size() >= reclaimed_.size() + record_.submission.least_machines;
+  const Names trunk = current_->run.working();
+  // No grant names the trunk's own machines, which may have left the crew and now stay after all.
+  Names joining = trunk;
+  if (grant.action == Grant::Action::grow) {
+    std::ranges::copy(grant.machines, std::back_inserter(joining));
+  } else if (!record_.held && own_machines().size() < reclaimed_.size() + record_.submission.least_machines) {
+    current_->is_short = true;
+  }
+  const JobCrew::Look look = crew_look();
+  std::erase_if(joining, [&](const std::string& name) {
+    return crew_.record()->boots.contains(name) || !leadership_.roster.is_up(name) || look(name).leaves;
+  });
+  crew_.add(joining, look);
   review_crew();
-  return suffices || grant.action != Grant::Action::give_way;
+  const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
+  return !current_->is_short && std::ranges::none_of(trunk, is_reclaimed);
 }
 
-Names Job::seat_crew(const Names& machines) {
+void Job::seat_crew(Names machines) {
   reclaimed_.clear();
-  // The attempt makes a new one if it has groups.
-  if (!crew_.wants_narrow_trunk()) {
-    crew_.disband();
-    publish_crew();
-    return machines;
+  // No other job wants those that are retiring, so their final cuts go on.
+  std::ranges::copy_if(crew_.machines(), std::back_inserter(machines),
+                       std::bind_front(&Roster::is_retiring, &leadership_.roster));
+  if (crew_.exists() || crew_.wants_narrow_trunk()) {
+    crew_.replace(machines, crew_look());
+    crew_.review(crew_look(), now());
   }
-  crew_.replace(machines, crew_look());
+  // The attempt makes a new one if it has groups.
+  if (!crew_.wants_narrow_trunk() && !crew_.is_vacating()) crew_.disband();
   publish_crew();
+}
+
+Names Job::seat_trunk(const Names& machines) const {
+  if (!crew_.wants_narrow_trunk()) return machines;
   // With no checkpoint it stays where its dispatcher is.
   Names holders = record_.checkpoint.attempt > 0 ? checkpointed_on_ : latest_;
   std::erase_if(holders, [&](const std::string& name) {
@@ -140,8 +198,13 @@ bool Job::changes_spare() {
 
 std::optional<Demand> Job::demand_of_crew() const {
   const bool is_narrow = current_->run.order().working == 1;
-  if (!crew_.exists() || is_narrow == crew_.wants_narrow_trunk() || crew_.record()->boots.size() < 2)
+  if (crew_.count_staying() < 2 || (is_narrow && crew_.wants_narrow_trunk())) return std::nullopt;
+  if (!is_narrow && !crew_.wants_narrow_trunk()) {
+    const Tally& tally = current_->tally;
+    const bool has_use = tally.groups.out == 0 || tally.ready > tally.groups.ready;
+    if (has_use && crew_.count_staying() >= least_worth_growing_to()) return demand_to_grow();
     return std::nullopt;
+  }
   return Demand{
       .reason = is_narrow ? "it has work for all its machines, besides its groups" : stopped_to_narrow,
       .patience = FinalCut::longest_patience / 3,
@@ -162,36 +225,9 @@ void Job::enter_in_history(const Order& order) {
 void Job::ungroup(const std::string& why) {
   record_.ungrouped = why.substr(0, why.find('\n'));
   crew_ = {};
+  record_.earlier_groups.add_events_of(record_.groups);
+  record_.earlier_groups.tasks_rerun += std::exchange(record_.groups, {}).tasks;
   stop("it goes on without groups, since " + record_.ungrouped);
-  publish_crew();
-}
-
-Json Job::group_figures(const GroupTally& latest) const {
-  // A dispatcher counts through all the trunk's attempts, but a new one begins afresh.
-  GroupTally all = latest;
-  all.keep_events_of(record_.groups);
-  Json figures{{"done", all.done},
-               {"left", all.out},
-               {"running", all.running},
-               {"moved", all.moved},
-               {"restarts", all.restarts},
-               {"checkpoints", all.checkpoints},
-               {"given_up", record_.ungrouped}};
-  figures["trunk_machines"] = current_ ? current_->run.order().working : 0;
-  return !crew_.exists() && all.done + all.out == 0 && record_.ungrouped.empty() ? Json() : figures;
-}
-
-// Groups run through the trunk's attempts, and on other machines, so the last attempt says nothing by itself.
-void Job::span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const {
-  std::uint64_t workers = 0;
-  for (const std::string& name : own_machines()) {
-    if (const Roster::Entry* const entry = leadership_.roster.find(name))
-      workers += std::uint64_t{entry->report.member.nodes} * entry->report.member.workers;
-  }
-  figures["workers"] = workers;
-  figures["work_seconds"] = figures.value("work_seconds", 0.0) + restored_work_seconds;
-  figures["run_seconds"] = seconds() - record_.start_seconds;
-  usage.cpu_seconds += record_.earlier_cpu_seconds;
 }
 
 }  // namespace troth::keeper

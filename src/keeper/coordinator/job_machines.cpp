@@ -16,9 +16,6 @@ namespace {
 
 constexpr std::uint32_t max_attempts = 65535;
 constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
-// Only the machine that loads a copy finds it damaged, so its source may be too. Each source has had a turn
-// by then.
-constexpr unsigned most_spoilt_moves = 4;
 constexpr Duration shelter_retry = 2s;
 constexpr Duration shelter_reading_period = 6h;
 constexpr double most_seconds_between_frequent_losses = 60;
@@ -68,9 +65,17 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
     bid.stance = Bid::Stance::runs;
     bid.since = current_->began;
     if (current_->audited.size() < current_->run.order().working) bid.machines = current_->run.working();
+    // The trunk's come first, since the last are the first to be taken.
+    if (const Names all = crew_.exists() && !bid.machines.empty() ? own_machines() : Names(); !all.empty())
+      bid.machines = choose_machines(bid.machines, all, all.size());
     bid.gives_way = bid.gives_way && !current_->signal.finishing;
-    if (bid.gives_way) bid_for_growth(bid, fleet, usual);
-    if (crew_.exists() && !bid.machines.empty()) bid_for_crew(bid, fleet, usual);
+    if (bid.gives_way && !leave_of_all()) bid_for_growth(bid, fleet, usual);
+    return bid;
+  }
+  review_crew();
+  if (leave_of_all() && crew_.is_vacating()) {
+    bid.stance = Bid::Stance::runs;
+    bid.machines = crew_.machines();
     return bid;
   }
   if (may_begin(fleet)) {
@@ -78,13 +83,13 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
     placement_.ask(bid, fleet, usual, now());
   }
   if (!record_.held) placement_.claim(bid);
-  if (crew_.exists()) bid_for_crew(bid, fleet, usual);
+  if (crew_.count_staying() > 0) bid.machines = crew_.machines();
   return bid;
 }
 
-void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const {
-  if (!current_->running_since || current_->on_trial || current_->failed_to_save) return;
-  Growth growth{.machines = bid.machines.size(),
+std::size_t Job::least_worth_growing_to() const {
+  if (!current_->running_since || current_->on_trial || current_->failed_to_save) return SIZE_MAX;
+  Growth growth{.machines = current_->run.order().working,
                 .restart = *current_->running_since - current_->began,
                 .running = now() - *current_->running_since};
   // A final cut saves a running task as not yet begun.
@@ -94,11 +99,26 @@ void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual)
   if (const double seconds = seconds_between_losses(record_.history, unix_seconds());
       seconds > 0 && seconds < most_seconds_between_frequent_losses)
     growth.between_losses = to_duration(seconds);
+  // Once it is paused, most of the price has been paid.
+  return current_->signal.paused ? growth.machines + 1 : least_to_grow_to(growth).value_or(SIZE_MAX);
+}
+
+void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const {
   bid.most = std::min<std::size_t>(fleet.size(),
                                    record_.submission.machines == 0 ? SIZE_MAX : record_.submission.machines);
-  // Once it is paused, most of the price has been paid.
-  bid.least = current_->signal.paused ? growth.machines + 1 : least_to_grow_to(growth).value_or(SIZE_MAX);
+  // A crew grows without a restart, so any one machine is worth having.
+  const bool is_for_groups = crew_.exists() && (crew_.wants_narrow_trunk() || current_->tally.groups.out > 0);
+  bid.least = std::max(bid.machines.size() + 1, is_for_groups ? 0 : least_worth_growing_to());
   if (bid.least <= bid.most) bid.acceptable = placement_.accepted_of(fleet, usual);
+}
+
+void Job::note_setback() {
+  const Tally& tally = current_->tally;
+  const double seconds = std::max(tally.longest_task_seconds, tally.groups.longest_task_seconds);
+  if (seconds < 1) return;
+  Setback& setback = record_.setback;
+  setback = {setback.since > 0 ? setback.since : unix_seconds(), count_tasks(),
+             std::max(setback.longest_task_seconds, seconds)};
 }
 
 void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
@@ -106,17 +126,20 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
   if (current_) {
     const bool was_asked = std::exchange(current_->reallotment, std::nullopt).has_value();
     if (crew_.exists() && crew_follows(grant)) return;
-    if (grant.action == Grant::Action::give_way)
-      current_->reallotment = {"it gives way to job " + grant.jobs.front()};
-    // Machines often come several at a time, and so do urgent jobs.
-    if (grant.action == Grant::Action::grow)
-      current_->reallotment = {.reason = stopped_to_grow,
-                               .delay = 2s,
-                               .patience = FinalCut::longest_patience / 3,
-                               .forced = false};
+    if (grant.action == Grant::Action::give_way) {
+      note_setback();
+      current_->reallotment = demand_for(Leave::yield, "it gives way to job " + grant.jobs.front());
+    } else if (current_->is_short) {
+      current_->reallotment = demand_for(Leave::yield, "it has fewer machines than its --machines asks for");
+    } else if (grant.action == Grant::Action::grow) {
+      current_->reallotment = demand_to_grow();
+    }
     if (current_->reallotment && !was_asked) leadership_.wake();
   } else if (grant.action == Grant::Action::start) {
-    begin_attempt(placement_.choose(fleet, seat_crew(grant.machines)));
+    const Names trunk = seat_trunk(grant.machines);
+    Placement::Choice choice = placement_.choose(fleet, trunk, grant.machines.size() - trunk.size());
+    seat_crew(grant.machines);
+    begin_attempt(std::move(choice));
   } else if (grant.action == Grant::Action::wait) {
     Names reasons{placement_.describe_wait(fleet, *bid.acceptable), describe_obstacles(grant, bid)};
     std::erase(reasons, "");
@@ -136,8 +159,10 @@ std::string Job::set_held(bool held) {
   if (!current_) {
     waiting_.clear();
     waits_for_.clear();
+    placement_.step_aside();
   }
-  placement_.step_aside();
+  record_.setback = {};
+  review_crew();
   save();
   return "";
 }
@@ -145,16 +170,15 @@ std::string Job::set_held(bool held) {
 std::optional<Demand> Job::demand() const {
   const Share* const root = current_->run.share_of(0);
   if (current_->signal.finishing || (root != nullptr && !root->result.hash.empty())) return std::nullopt;
-  if (crew_.is_vacating()) return current_->departure;
-  const std::optional<Demand> hold =
-      record_.held
-          ? std::optional(
-                Demand{.reason = "it is held", .patience = FinalCut::longest_patience, .awaits_tasks = true})
-          : std::nullopt;
-  for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, hold}) {
+  // Its groups go first, so that it has the results of those that end meanwhile.
+  std::optional<Demand> departure = current_->departure;
+  if (departure && crew_.is_vacating()) departure->delay = departure->patience.value_or(0s) / 2;
+  if (crew_.is_vacating(Leave::hold)) return departure;
+  const auto hold = record_.held ? std::optional(demand_for(Leave::hold, "it is held")) : std::nullopt;
+  for (const std::optional<Demand>& each : {departure, current_->reallotment, hold}) {
     if (each && each->forced) return each;
   }
-  for (const std::optional<Demand>& each : {current_->departure, current_->reallotment, demand_of_crew()}) {
+  for (const std::optional<Demand>& each : {departure, current_->reallotment, demand_of_crew()}) {
     if (each) return each;
   }
   // It began while no other machine could take its copies.
@@ -180,28 +204,18 @@ bool Job::gives_way() {
       .now = now(),
       .has_worked = (current_->running_since || (!pauses && root->started)) && !current_->on_trial,
       .saves = record_.submission.checkpoints,
-      .pauses = pauses,
-      .at_stake = now() - std::max(current_->began, current_->committed_at),
-      .settled_epoch = current_->settled_epoch};
-  const FinalCut::Step step = current_->final_cut.decide(asked ? &*asked : nullptr, facts);
-  if (asked && step == FinalCut::Step::stop) {
-    stop(asked->reason + (facts.has_worked ? unsaved_work : ""), true);
-    return true;
-  }
-  const bool paused = step == FinalCut::Step::pause;
-  if (std::exchange(current_->signal.paused, paused) != paused) publish(signal_prefix, current_->signal);
+      .pauses = pauses};
+  const bool was_paused = current_->signal.paused;
+  if (follow(current_->cuts.give_way(asked, facts, current_->signal), asked)) return true;
+  if (current_->signal.paused != was_paused) publish(signal_prefix, current_->signal);
+  if (!asked && !crew_.is_vacating()) current_->groups_lost_work = false;
   return false;
 }
 
-bool Job::gives_way_at_commit(std::int64_t epoch) {
-  const std::optional<Demand> asked = demand();
-  const Tally& tally = current_->tally;
-  const bool passed_task = tally.passing_epoch == epoch;
-  if (!asked || !current_->final_cut.ends_with(epoch, tally.final_epoch) ||
-      (passed_task && asked->awaits_tasks))
-    return false;
-  // A short task is passed too, if it has lost its core for a moment.
-  stop(asked->reason + (passed_task && tally.longest_task_seconds >= 1 ? unsaved_work : ""), true);
+bool Job::follow(Cuts::Outcome outcome, const std::optional<Demand>& asked) {
+  if (!asked || outcome == Cuts::Outcome::goes_on) return false;
+  give_way(asked->reason +
+           (outcome == Cuts::Outcome::unsaved || current_->groups_lost_work ? unsaved_work : ""));
   return true;
 }
 
@@ -232,9 +246,10 @@ void Job::order_attempt() {
       if (entry.state == "up" && !working.contains(name) && (root_at_ || known.contains(name)))
         others.push_back(name);
     }
-    if (!others.empty() && spoilt_moves_ < most_spoilt_moves) {
+    if (!others.empty() && !restarts_.doubts_every_copy()) {
       mover_ = std::make_unique<PartMover>(
-          leadership_, idle_order(), PartMover::Charge{others, current_->run.working(), 1, spoilt_moves_});
+          leadership_, idle_order(),
+          PartMover::Charge{others, current_->run.working(), 1, restarts_.spoilt_moves()});
       return publish(order_prefix, mover_->order());
     }
   }

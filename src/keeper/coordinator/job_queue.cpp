@@ -114,7 +114,9 @@ void JobQueue::schedule(const std::string& hold_up) {
   std::ranges::transform(fleet, std::back_inserter(labels), &Standing::failure_domain);
   const std::vector<Grant> grants = allot(machines, bids, std::move(labels));
 
-  const auto time_since = [](double seconds) { return to_duration(std::max(0.0, unix_seconds() - seconds)); };
+  const auto time_since = [](double seconds) {
+    return to_duration(seconds > 0 ? std::max(0.0, unix_seconds() - seconds) : 0);
+  };
   std::vector<Turn::Rival> rivals;
   first_waiting_.clear();
   for (std::size_t index = 0; index < jobs.size(); ++index) {
@@ -126,8 +128,8 @@ void JobQueue::schedule(const std::string& hold_up) {
     if (!job.is_dormant()) active_[record.sequence] = &job;
     if (waits ? !grants[index].jobs.empty() : job.attempt() != nullptr)
       rivals.push_back({record.sequence, record.submission.priority, waits, record.checkpoints,
-                        record.watched_since > 0 ? time_since(record.watched_since) : Duration(),
-                        time_since(record.submitted_at)});
+                        time_since(record.watched_since), time_since(record.submitted_at),
+                        time_since(record.setback.since), to_duration(record.setback.longest_task_seconds)});
   }
   const Turn before = turn_;
   turn_.note(rivals, last_sequence_, now());
@@ -136,6 +138,7 @@ void JobQueue::schedule(const std::string& hold_up) {
     if (sequence == before.watched() && turn_.watched_since() != before.watched_since())
       job->note_watched({});
     if (sequence == turn_.watched()) job->note_watched(now() - turn_.watched_since());
+    if (sequence == turn_.holder()) job->note_turn();
   }
 }
 

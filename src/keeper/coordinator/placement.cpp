@@ -62,13 +62,13 @@ void Placement::ask(Bid& bid, const Fleet& fleet, const SharedNames& usual, Inst
       count >= bid.least ? !bid.has_run || bid.least > 1 : now < ran_out_at_ + longest_idle_claim;
 }
 
-Placement::Choice Placement::choose(const Fleet& fleet, Names granted) {
+Placement::Choice Placement::choose(const Fleet& fleet, Names granted, std::size_t for_groups) {
   aside_ = false;
   // A job's first machines have its root, its dispatcher and the top of each of its trees.
   std::ranges::stable_partition(granted,
                                 [&](const std::string& name) { return !standing_of(name, fleet).relays; });
   Choice choice{choose_machines(previous_, granted, granted.size())};
-  choice.from_root = granted.size() < machines_needed(fleet);
+  choice.from_root = granted.size() + for_groups < machines_needed(fleet);
   if (stay_ == 0 && faults_.has_suspects() && needs_retiring(fleet))
     stay_ = std::exchange(next_stay_, 2 * next_stay_);
   choice.working = static_cast<std::uint32_t>(choice.machines.size());
@@ -197,9 +197,8 @@ Names Placement::spares_apart(const Names& machines, const Fleet& fleet) const {
         const Standing& other = standing_of(name, fleet);
         return is_near(name) || !other.up || other.retiring || other.benched || unfit_.contains(name);
       });
-  // Each takes the copies of two machines, or of up to four. More would hold up every commit.
-  return 4 * apart.size() < machines.size() ? Names()
-                                            : choose_machines(previous_, apart, (machines.size() + 1) / 2);
+  // Each takes the copies of two machines, if there are enough.
+  return choose_machines(previous_, apart, (machines.size() + 1) / 2);
 }
 
 std::string Placement::describe_wait(const Fleet& fleet, const Names& acceptable) const {
@@ -273,6 +272,20 @@ std::size_t Placement::machines_possible(const Fleet& fleet) const {
 
 std::size_t Placement::machines_needed(const Fleet& fleet) const {
   return least_machines_ <= least_ ? least_ : std::clamp(machines_possible(fleet), least_, least_machines_);
+}
+
+void Placement::list(Lessons& lessons) {
+  faults_.list(lessons);
+  lessons.of_machines("refused", refused_);
+  lessons.of_machines("unfit", unfit_);
+  lessons.of_machines("shunned", shunned_);
+  lessons.of_machines("least_machines", least_machines_);
+  lessons.of_machines("least_from_root", least_from_root_);
+  lessons.of_machines("ran_out_at", ran_out_at_);
+  lessons.of_machines("patient_since", patient_since_);
+  lessons.of_machines("stay", stay_);
+  lessons.of_machines("next_stay", next_stay_);
+  lessons.of_machines("wants_largest", wants_largest_);
 }
 
 }  // namespace troth::keeper

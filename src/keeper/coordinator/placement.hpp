@@ -51,11 +51,13 @@ class Placement {
     std::uint32_t working = 0;
     bool from_root = false;  // its checkpoint did not fit on so few, but the job itself may
   };
-  [[nodiscard]] Choice choose(const Fleet& fleet, Names granted);
+  // The job has that many more machines `for_groups`.
+  [[nodiscard]] Choice choose(const Fleet& fleet, Names granted, std::size_t for_groups = 0);
   // Fills in the machines of a job that is between attempts.
   void claim(Bid& bid) const;
   // It claims nothing until it next chooses.
   void step_aside() { aside_ = true; }
+  [[nodiscard]] bool is_aside() const { return aside_; }
 
   // Its next attempt should have these machines, in this order.
   void prefer(Names machines, std::size_t working);
@@ -99,6 +101,8 @@ class Placement {
   }
   // It cannot run on the machines that are up, unless it has some that are retiring.
   [[nodiscard]] bool needs_retiring(const Fleet& fleet) const;
+
+  void list(Lessons& lessons);
 
  private:
   // The machines that are up and not refused.

@@ -24,6 +24,10 @@ Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures,
 
 }  // namespace
 
+void sort_by_trouble(std::vector<Finding>& findings) {
+  std::ranges::stable_sort(findings, {}, [](const Finding& finding) { return finding.verdict.trouble; });
+}
+
 RestartPolicy::RestartPolicy(JobRecord& record, Placement& placement)
     : record_(record), placement_(placement) {
   for (const std::string& machine : record.exit_sites) placement.faults().note_failure(machine);
@@ -33,7 +37,17 @@ void RestartPolicy::note_checkpoint() {
   record_.exits_since_checkpoint = 0;
   record_.exit_sites.clear();
   bad_files_.clear();
-  false_starts_ = 0;
+  false_starts_ = spoilt_moves_ = 0;
+}
+
+void RestartPolicy::list(Lessons& lessons) {
+  placement_.list(lessons);
+  stuck_.list(lessons);
+  lessons.of_job("spoilt_moves", spoilt_moves_);
+  lessons.of_machines("judged_at", judged_at_);
+  lessons.of_machines("false_starts", false_starts_);
+  lessons.of_machines("wasted_runs", wasted_runs_);
+  lessons.of_machines("bad_files", bad_files_);
 }
 
 std::string RestartPolicy::judge_stillness(const launch::Stillness& seen, Instant now) {
@@ -101,6 +115,7 @@ RestartPolicy::Decision RestartPolicy::on_finding(const Facts& facts) {
     case Trouble::unfit:
       return on_unfit(facts, restart);
     case Trouble::bad_part:
+      if (facts.was_given_parts) ++spoilt_moves_;
       if (verdict.subject != whole_checkpoint) return restart;
       return {Step::restart_from_root, "it starts from its root, since " + verdict.text};
     case Trouble::exited:

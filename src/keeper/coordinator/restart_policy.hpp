@@ -1,5 +1,5 @@
-// What follows when an attempt has lost a machine, or one of its machines reports trouble. Nothing here
-// touches a clock, a disk or the network.
+// What follows when the attempt of a job or group has lost a machine, or one of its machines reports trouble.
+// Nothing here touches a clock, a disk or the network.
 //
 // Invariants:
 // 1. A fault that passes never fails a job, and nor does one that only some of its machines have.
@@ -17,6 +17,8 @@ struct Finding {
   std::string machine;
   Verdict verdict;
 };
+// The likeliest cause comes first.
+void sort_by_trouble(std::vector<Finding>& findings);
 
 class RestartPolicy {
  public:
@@ -35,6 +37,7 @@ class RestartPolicy {
     bool all_started = false;
     bool restored = false;
     bool is_narrow_trunk = false;
+    bool was_given_parts = false;  // of its checkpoint, by other machines
   };
 
   enum class Step {
@@ -71,6 +74,14 @@ class RestartPolicy {
   void note_attempt() { complained_at_.reset(); }
   void note_checkpoint();
   [[nodiscard]] bool has_had_false_start() const { return false_starts_ > 0; }
+  // Attempts since the last checkpoint that were given parts, and found one damaged.
+  [[nodiscard]] unsigned spoilt_moves() const { return spoilt_moves_; }
+  // Only the machine that loads a copy finds it damaged, so its source may be too. Each source has had a turn
+  // by now.
+  [[nodiscard]] bool doubts_every_copy() const { return spoilt_moves_ >= 4; }
+
+  // With those of its Placement.
+  void list(Lessons& lessons);
 
  private:
   Decision on_finding(const Facts& facts);
@@ -91,6 +102,7 @@ class RestartPolicy {
   std::vector<Complaint> complaints_;     // the latest few, of earlier ones
   unsigned false_starts_ = 0;             // attempts in a row that a machine was unfit for
   unsigned wasted_runs_ = 0;              // attempts that had begun to run when a machine proved unfit
+  unsigned spoilt_moves_ = 0;
   // By machine: attempts since the last checkpoint that it spoilt.
   std::map<std::string, unsigned> bad_files_;
 };

@@ -51,7 +51,7 @@ std::vector<Finding> Run::findings() const {
     if (share != nullptr && share->verdict.trouble != Trouble::none)
       found.push_back({order_.machines[position], share->verdict});
   }
-  std::ranges::stable_sort(found, {}, [](const Finding& finding) { return finding.verdict.trouble; });
+  sort_by_trouble(found);
   return found;
 }
 

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/seconds.hpp"
+#include "keeper/coordinator/lessons.hpp"
 #include "launch/stillness.hpp"
 
 namespace troth::keeper {
@@ -49,6 +50,11 @@ class StuckWatch {
     return machines;
   }
   void forget_machines() { shunned_until_.clear(); }
+
+  void list(Lessons& lessons) {
+    lessons.of_job("patience_with_stillness", patience_);
+    lessons.of_machines("shunned_until", shunned_until_);
+  }
 
  private:
   static constexpr int growth = 4;

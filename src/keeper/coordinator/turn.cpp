@@ -9,7 +9,8 @@ void Turn::note(const std::vector<Rival>& rivals, std::uint64_t last_sequence, I
   if (has_turn_) {
     const auto own = std::ranges::find(rivals, watched_, &Rival::sequence);
     // Its restore may take longer than a turn, so the time counts from a checkpoint.
-    if (own != rivals.end() && own->checkpoints > checkpoints_) ends_at_ = std::min(ends_at_, now + length);
+    if (own != rivals.end() && own->checkpoints > checkpoints_)
+      ends_at_ = std::min(ends_at_, now + length + 2 * own->lost_task);
     if (own == rivals.end() || now >= ends_at_) *this = {};
     return;
   }
@@ -25,7 +26,7 @@ void Turn::note(const std::vector<Rival>& rivals, std::uint64_t last_sequence, I
     watched_ = oldest->sequence;
     checkpoints_ = oldest->checkpoints;
     waited_at_ = now;
-    since_ = now - (watched_ == before ? Duration() : oldest->watched_for);
+    since_ = now - std::max(watched_ == before ? Duration() : oldest->watched_for, oldest->set_back_for);
     last_timely_ = last_sequence;
     for (const Rival& each : rivals) {
       if (now - each.age > since_ + patience) last_timely_ = std::min(last_timely_, each.sequence - 1);

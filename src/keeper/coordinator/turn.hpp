@@ -3,6 +3,8 @@
 // Of the jobs that wait for others, only the oldest is watched. It is overdue after `patience`, and gets a
 // turn if a job that was submitted later than that then runs ahead of it. It goes first until it has run for
 // `length`. Each job is the oldest in the end, so each ends.
+//
+// A job with a Setback has been waiting all along, however often it has run, and its turn is longer.
 #pragma once
 
 #include <cstdint>
@@ -26,6 +28,8 @@ class Turn {
     std::uint32_t checkpoints = 0;
     Duration watched_for{};  // by earlier coordinators
     Duration age{};          // since it was submitted
+    Duration set_back_for{};
+    Duration lost_task{};  // the longest in that time
   };
 
   // `last_sequence` is that of the newest job of all.

@@ -137,10 +137,16 @@ void Dispatcher::advance() {
   fetch_results();
   Attempt* const trunk = trunk_();
   if (trunk == nullptr) return;
-  for (const GroupPlan::Answer& answer : plan_.take_answers()) {
-    Json message = launch::GroupResult{answer.serials, folder_.path_of(answer.result)};
+  const auto tell = [trunk](const launch::GroupResult& result) {
+    Json message = result;
     message["type"] = "group_returned";
     trunk->tell_root(message);
+  };
+  for (const GroupPlan::Answer& answer : plan_.take_answers())
+    tell({answer.serials, folder_.path_of(answer.result)});
+  for (const auto& [serial, why] : plan_.take_handed_back()) {
+    log_line(fmt::format("job {}: a group goes back to the trunk: {}", order_.submission.id, why));
+    tell({{serial}, ""});
   }
 }
 
@@ -151,23 +157,20 @@ bool Dispatcher::fetch(const GroupPlan::Finished& finished) {
       crew_.boots.contains(finished.machine) ? tree_.foreman_of(finished.machine) : "";
   const std::string source = foreman.empty() ? finished.machine : foreman;
   if (!sources_.insert(source).second) return false;
-  const auto then = lifetime_.bind([this, id = finished.id, source](bool fetched) {
+  const auto conclude = [this, id = finished.id, source](bool fetched) {
     plan_.note_fetched(id, fetched, now());
     sources_.erase(source);
     fetch_results();
     request_advance();
-  });
-  in_background([folder = folder_, finished, address = address_of_(finished.machine),
-                 relay = address_of_(foreman), then] {
-    try {
-      (void)folder.obtain(finished.result, address, relay);
-      then(true);
-    } catch (const std::exception& error) {
-      log_line(fmt::format("a group runs again, since {} did not give its result: {}", finished.machine,
-                           error.what()));
-      then(false);
-    }
-  });
+  };
+  lifetime_.offload(
+      [folder = folder_, result = finished.result, address = address_of_(finished.machine),
+       relay = address_of_(foreman)] { return folder.obtain(result, address, relay); },
+      [conclude](const fs::path&) { conclude(true); },
+      [conclude, machine = finished.machine](const std::string& error) {
+        log_line(fmt::format("a group runs again, since {} did not give its result: {}", machine, error));
+        conclude(false);
+      });
   return true;
 }
 

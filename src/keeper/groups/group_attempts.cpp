@@ -1,6 +1,4 @@
 // One group's attempts: when one starts, commits a checkpoint, and ends.
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "keeper/coordinator/layout.hpp"
@@ -13,7 +11,6 @@ using namespace std::chrono_literals;
 
 namespace {
 
-constexpr unsigned most_group_failures = 2;
 constexpr std::uint32_t most_group_attempts = 65000;
 // On a machine of few cores, taking a copy starves a group for a while. A change would break that copy off.
 constexpr Duration patience_with_starved_partner = 5s;
@@ -48,13 +45,21 @@ void GroupPlan::publish(Group& group) {
 // It makes do with fewer machines. Those that it had keep their positions, and holders come next.
 void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now) {
   GroupOrder& order = group.order;
+  std::optional<Names> unsuspected;
+  if (group.troubles) {
+    Placement& placement = group.troubles->placement;
+    unsuspected = placement.faults().without_suspects(idle, placement.candidates(fleet(now)));
+    if (unsuspected->empty()) return;
+    group.troubles->restarts.note_attempt();
+  }
+  const Names& open = unsuspected ? *unsuspected : idle;
   // The last are asked for the parts first.
   const auto sound =
       std::ranges::stable_partition(order.holders, std::bind_front(&GroupPlan::is_starved, this));
   const Names preferred =
       group.last_machines.size() > 1 ? group.last_machines : Names(sound.begin(), sound.end());
-  order.machines = preferred.empty() ? Names(idle.begin(), idle.begin() + std::min<long>(width, idle.size()))
-                                     : choose_machines(preferred, idle, width);
+  order.machines = preferred.empty() ? Names(open.begin(), open.begin() + std::min<long>(width, open.size()))
+                                     : choose_machines(preferred, open, width);
   for (const std::string& name : order.machines) {
     Hand& hand = hands_.at(name);
     hand.runs = order.id;
@@ -70,9 +75,8 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   group.attempt_began = now;
   group.tally = {};
   group.pace = {};
-  group.restored_tasks = group.committed_tasks = 0;
   group.earlier_cpu_seconds += std::exchange(group.committed_cpu_seconds, 0);
-  group.settled_epoch = -1;
+  group.cuts = Cuts(now);
   order.partners.clear();
   mend_partners(group);
   publish(group);
@@ -123,47 +127,11 @@ bool GroupPlan::all_have(const Group& group, bool Share::*step) const {
   });
 }
 
-bool GroupPlan::handle_trouble(Group& group, Instant now) {
-  const GroupOrder& order = group.order;
-  const auto is_lost = [&](const std::string& name) {
-    return !is_heard(name) || hands_.at(name).runs != order.id;
-  };
-  bool stops = std::ranges::any_of(order.machines, is_lost);
-  for (const std::string& name : stops ? Names() : order.machines) {
-    Hand& hand = hands_.at(name);
-    const Share& share = hand.report.share;
-    if (share.token != order.token) continue;
-    if (share.started && share.identity != identity_) hand.refused = stops = true;
-    const Trouble trouble = share.verdict.trouble;
-    if (trouble == Trouble::none || std::exchange(stops, true)) continue;
-    if (share.verdict.subject == whole_checkpoint) group.order.signal.committed = {};
-    const bool may_be_own =
-        trouble == Trouble::failed || trouble == Trouble::no_memory || trouble == Trouble::crashed;
-    if (may_be_own ? ++group.failures >= most_group_failures : ++group.mishaps >= most_mishaps)
-      failure_ = fmt::format("on {}, {}", name, share.verdict.text);
-    hand.bench.strike(now, may_be_own || trouble == Trouble::exited ? 0s : 2s);
-    if (const auto other = hands_.find(share.verdict.subject);
-        trouble == Trouble::unreachable && other != hands_.end())
-      other->second.bench.strike(now, 2s);
-  }
-  if (!stops) return false;
-  ++past_.groups.restarts;
-  stop(group);
-  return true;
-}
-
-void GroupPlan::drive(Group& group, Instant now) {
+bool GroupPlan::see_started(Group& group, Instant now) {
   GroupOrder& order = group.order;
-  if (order.is_finished) return finish(group, now);
-  if (handle_trouble(group, now)) return;
-  if (group.moves_by && now >= *group.moves_by && !order.signal.finishing) {
-    ++past_.groups.moved;
-    return stop(group);
-  }
-  mend_partners(group);
   if (order.layout.is_null()) {
     if (all_have(group, &Share::prepared)) lay_out(group);
-    return;
+    return false;
   }
   if (!all_have(group, &Share::started)) {
     // Those that are late then give up in the end.
@@ -172,27 +140,76 @@ void GroupPlan::drive(Group& group, Instant now) {
         std::ranges::any_of(order.machines, has_started) &&
         !std::exchange(order.signal.started_somewhere, true))
       publish(group);
-    return;
+    return false;
   }
   // Only the others need to know.
   if (!std::exchange(order.signal.started, true) && order.machines.size() > 1) publish(group);
+  return true;
+}
+
+void GroupPlan::read_tally(Group& group) {
+  GroupOrder& order = group.order;
   group.tally = {};
   for (const std::string& name : order.machines) merge(group.tally, hands_.at(name).report.tally);
-  const Share& root = hand_of(group).report.share;
-  group.restored_tasks = static_cast<std::uint64_t>(std::max<std::int64_t>(root.restored_tasks, 0));
   if (group.tally.tasks != 0) group.pace.note(group.tally.tasks, hand_of(group).heard_at);
-  if (root.result.hash.empty()) {
-    if (!stuck_.judge(group.tally.stillness, group.stirred_at, now).empty()) {
-      ++past_.groups.moved;
-      return stop(group);
-    }
-    if (order.machines.size() == 1) note_cpu(group);
-    return settle_checkpoint(group);
+  const std::int64_t restored = group.restores() ? hand_of(group).report.share.restored_tasks : 0;
+  if (restored < 0 || group.restored_tasks) return;
+  group.restored_tasks = restored;
+  group.is_recovering = false;
+  if (order.signal.committed.token == order.token) return;  // an earlier plan began the attempt
+  past_.groups.tasks_rerun += order.saved_tasks - std::min(order.saved_tasks, *group.restored_tasks);
+  order.saved_tasks = *group.restored_tasks;
+}
+
+std::optional<Leave> GroupPlan::leave_of(const Group& group) const {
+  std::optional<Leave> leave;
+  for (const std::string& name : group.order.machines) {
+    if (const auto hand = hands_.find(name); hand != hands_.end())
+      leave = std::max(leave, hand->second.leaving);
   }
-  if (!std::exchange(order.signal.finishing, true)) publish(group);
-  if (!all_have(group, &Share::measured)) return;
-  order.result = root.result;
-  finish(group, now);
+  return leave;
+}
+
+std::optional<Demand> GroupPlan::demand_of(const Group& group, Instant now) const {
+  if (const std::optional<Leave> leave = leave_of(group)) return demand_for(*leave);
+  if (!group.moves_by) return std::nullopt;
+  return Demand{.patience = *group.moves_by - now};
+}
+
+bool GroupPlan::follow(Group& group, Cuts::Outcome outcome) {
+  if (outcome == Cuts::Outcome::goes_on) return false;
+  ++past_.groups.moved;
+  if (outcome == Cuts::Outcome::unsaved && group.must_leave) ++past_.groups.cut_short;
+  stop(group);
+  return true;
+}
+
+void GroupPlan::drive(Group& group, Instant now) {
+  GroupOrder& order = group.order;
+  if (order.is_finished) return finish(group, now);
+  if (handle_trouble(group, now)) return;
+  mend_partners(group);
+  const bool has_started = see_started(group, now);
+  if (has_started) read_tally(group);
+  group.must_leave = leave_of(group).has_value();
+  if (const Share& root = hand_of(group).report.share; has_started && !root.result.hash.empty()) {
+    if (!std::exchange(order.signal.finishing, true)) publish(group);
+    if (!all_have(group, &Share::measured)) return;
+    order.result = root.result;
+    order.saved_tasks = root.figures.value("tasks", std::uint64_t{0});
+    return finish(group, now);
+  }
+  const bool was_paused = order.signal.paused;
+  const FinalCut::Facts facts{.now = now, .has_worked = group.restored_tasks.has_value()};
+  if (follow(group, group.cuts.give_way(demand_of(group, now), facts, order.signal))) return;
+  if (order.signal.paused != was_paused) publish(group);
+  if (!has_started) return;
+  if (!stuck_.judge(group.tally.stillness, group.stirred_at, now).empty()) {
+    ++past_.groups.moved;
+    return stop(group);
+  }
+  if (order.machines.size() == 1) note_cpu(group);
+  settle_checkpoint(group, now);
 }
 
 // If a part has no copy left, this group alone goes back to its start.
@@ -208,20 +225,15 @@ void GroupPlan::lay_out(Group& group) {
   publish(group);
 }
 
-void GroupPlan::settle_checkpoint(Group& group) {
+void GroupPlan::settle_checkpoint(Group& group, Instant now) {
   GroupOrder& order = group.order;
   const Tally& tally = group.tally;
-  const bool leaves = group.moves_by || std::ranges::any_of(order.machines, [this](const std::string& name) {
-                        return hands_.at(name).leaving;
-                      });
-  // It cannot be paused while it is being restored, and has nothing to save by then.
-  if (leaves && tally.tasks == 0 && !order.signal.paused) {
-    past_.groups.moved += group.moves_by ? 1 : 0;
-    return stop(group);
+  if (group.cuts.should_regain_histories(tally, now) && order.saved_tasks >= group.undone_tasks) {
+    group.undone_tasks = group.tasks() + 1;
+    return restart(group, "a disk had room again for histories that it had refused");
   }
-  if (std::exchange(order.signal.paused, leaves) != leaves) publish(group);
-  if (tally.failed_epoch > group.settled_epoch) {
-    order.signal.abandoned_epoch = group.settled_epoch = tally.failed_epoch;
+  if (group.cuts.has_failed(tally)) {
+    group.cuts.abandon(tally.failed_epoch, order.signal);
     if (tally.uncopied_epoch == tally.failed_epoch) {
       order.partners.clear();
       ++group.partner_shift;
@@ -229,19 +241,22 @@ void GroupPlan::settle_checkpoint(Group& group) {
     }
     publish(group);
   }
-  if (tally.epoch <= group.settled_epoch || !all_safe(tally, order.machines.size())) return;
-  group.settled_epoch = tally.epoch;
+  if (!group.cuts.is_safe(tally, order.machines.size())) return;
+  if (group.cuts.commit(tally, now) && group.troubles) {
+    group.troubles->restarts.note_checkpoint();
+    (void)group.troubles->placement.faults().note_progress();
+    group.troubles->placement.note_fit(order.machines);
+    group.troubles->mishaps = 0;
+  }
   const auto parts = static_cast<std::uint32_t>(order.layout.at("addresses").size());
   order.signal.committed = {order.signal.attempt, tally.epoch, parts, order.token};
   order.holders = order.machines;
   order.holders.insert(order.holders.end(), order.partners.begin(), order.partners.end());
-  group.committed_tasks = tally.tasks;
+  order.saved_tasks = group.tasks();
   group.committed_cpu_seconds = tally.cpu_seconds;
-  group.mishaps = 0;
   ++past_.groups.checkpoints;
-  if (!leaves || tally.final_epoch < 0 || tally.epoch < tally.final_epoch) return publish(group);
-  ++past_.groups.moved;
-  stop(group);
+  if (!follow(group, group.cuts.give_way_at_commit(demand_of(group, now), tally.epoch, tally)))
+    publish(group);
 }
 
 void GroupPlan::free_machines(Group& group) {
@@ -253,6 +268,8 @@ void GroupPlan::free_machines(Group& group) {
   past_.fraction = std::max(past_.fraction, group.tally.fraction);
   past_.parts.include(group.tally.parts);
   group.moves_by.reset();
+  group.restored_tasks.reset();
+  group.must_leave = false;
   group.order.layout = nullptr;
   group.order.partners.clear();
 }
@@ -262,14 +279,16 @@ void GroupPlan::finish(Group& group, Instant now) {
   GroupOrder& order = group.order;
   if (!group.is_adopted) {
     Hand& hand = hand_of(group);
-    const double all = std::max(hand.report.share.figures.value("tasks", 0.0), 1.0);
-    const double own = std::max(all - static_cast<double>(group.restored_tasks), 1.0);
+    const double all = std::max(static_cast<double>(order.saved_tasks), 1.0);
+    const double own = std::max(all - static_cast<double>(group.restored_tasks.value_or(0)), 1.0);
     const Work work{group.seconds_until(now), static_cast<double>(order.bundles.size()) * own / all, own};
     usual_ += work;
     hand.done = {hand.done.seconds / 2, 0, hand.done.tasks / 2};
     if (order.machines.size() == 1) hand.done += work;
   }
   group.bound_for.clear();
+  group.is_recovering = false;
+  --failed_majority_;
   free_machines(group);
   order.machines.resize(1);
   order.holders.clear();
@@ -280,8 +299,8 @@ void GroupPlan::finish(Group& group, Instant now) {
 }
 
 void GroupPlan::stop(Group& group) {
+  past_.groups.tasks_rerun += group.tasks() - std::min(group.tasks(), group.order.saved_tasks);
   free_machines(group);
-  past_.groups.tasks_rerun += group.tally.tasks - std::min(group.tally.tasks, group.committed_tasks);
   group.last_machines = std::exchange(group.order.machines, {});
   group.stage = Stage::waiting;
   publish(group);

@@ -122,7 +122,8 @@ double GroupPlan::Group::seconds_to_move() const {
 void GroupPlan::move(Group& group, const std::string& machine, Instant now) {
   const Hand& hand = hand_of(group);
   const double at_stake = (group.tally.cpu_seconds - group.committed_cpu_seconds) / hand.report.workers;
-  const bool is_hopeless = hand.is_starved && at_stake * starved_share < group.seconds_to_move();
+  const bool is_hopeless =
+      group.tally.tasks == 0 || (hand.is_starved && at_stake * starved_share < group.seconds_to_move());
   group.moves_by = now + to_duration(is_hopeless ? 0 : std::max(at_stake, group.seconds_to_move()));
   group.bound_for = machine;
   group.moves = machine.empty() ? 0 : group.moves + 1;
@@ -138,7 +139,7 @@ void GroupPlan::complete_moves(Names& idle, Instant now) {
     const auto hand = hands_.find(group.bound_for);
     const auto other = groups_.find(hand == hands_.end() ? "" : hand->second.runs);
     if (std::erase(idle, group.bound_for) != 0) {
-      if (!may_start(group)) continue;
+      if (!may_start(group, now)) continue;
       Names own{std::exchange(group.bound_for, {})};
       start(group, own, 1, now);
     } else if (other == groups_.end() || !(other->second.may_move() || other->second.moves_by)) {

@@ -27,10 +27,13 @@ void GroupPlan::want(const std::vector<Request>& requests) {
   // Teams may overlap, and groups cannot.
   double shares = 0;
   for (const Request& request : requests) shares += request.share;
+  std::map<std::string, std::uint32_t> twins;
   for (Request request : requests) {
     request.share /= std::max(shares, 1.0);
-    if (!wanted_.try_emplace(request.bundle.key(), ++last_turn_, request).second)
-      failure_ = "two groups are alike in every byte";
+    std::uint32_t& twin = twins[request.bundle.key()];
+    do {
+      request.bundle.twin = twin++;
+    } while (!wanted_.try_emplace(request.bundle.key(), ++last_turn_, request).second);
   }
   knows_wants_ = true;
   is_sorted_out_ = false;
@@ -59,7 +62,7 @@ void GroupPlan::set_crew(const Crew& crew) {
     if (const auto old = before.find(name); old != before.end() && old->second.boot == boot)
       hand = std::move(old->second);
     hand.boot = boot;
-    hand.leaving = std::ranges::count(crew.leaving, name) > 0;
+    hand.leaving = crew.leaving.contains(name) ? std::optional(crew.leaving.at(name)) : std::nullopt;
   }
 }
 
@@ -108,8 +111,8 @@ void GroupPlan::adopt(const std::string& machine, const GroupOrder& order, Insta
              .told = std::move(group.told),
              .began = now,
              .attempt_began = now,
-             .settled_epoch = std::max(order.signal.abandoned_epoch,
-                                       committed.token == order.token ? committed.epoch : -1),
+             .cuts = Cuts(now, std::max(order.signal.abandoned_epoch,
+                                        committed.token == order.token ? committed.epoch : -1)),
              .is_adopted = true};
   }
   if (std::ranges::count(order.machines, machine) > 0 && !order.is_finished)
@@ -123,6 +126,7 @@ void GroupPlan::sort_out() {
   is_sorted_out_ = true;
   Names useless;
   std::set<std::string> taken;
+  for (const auto& [key, each] : handed_back_) taken.insert(key);
   for (const Stage stage : {Stage::done, Stage::fetching, Stage::running, Stage::waiting}) {
     for (const auto& [id, group] : groups_) {
       if (group.stage != stage) continue;
@@ -161,7 +165,7 @@ void GroupPlan::advance(Instant now) {
   });
   if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
   if (now < census_until_ || !knows_wants_ || !failure_.empty()) return;
-  is_in_charge_ = true;
+  if (!std::exchange(is_in_charge_, true)) past_.groups.dispatcher = draw_();
   for (auto& [id, group] : groups_) {
     if (group.stage == Stage::running) drive(group, now);
   }
@@ -208,8 +212,12 @@ Names GroupPlan::find_idle(Instant now) {
   return idle;
 }
 
-bool GroupPlan::may_start(const Group& group) const {
-  return group.stage == Stage::waiting && !reported_tokens_.contains(group.order.token);
+bool GroupPlan::is_being_stopped(const Group& group) const {
+  return group.stage == Stage::waiting && reported_tokens_.contains(group.order.token);
+}
+
+bool GroupPlan::may_start(const Group& group, Instant now) const {
+  return group.stage == Stage::waiting && !is_being_stopped(group) && now >= group.not_before;
 }
 
 void GroupPlan::assign(Instant now) {
@@ -219,12 +227,12 @@ void GroupPlan::assign(Instant now) {
   complete_moves(idle, now);
   // One that is still being stopped may want its machines again.
   for (const auto& [id, group] : groups_) {
-    if (group.stage != Stage::waiting || may_start(group)) continue;
+    if (!is_being_stopped(group)) continue;
     for (const std::string& name : group.last_machines) std::erase(idle, name);
   }
   const Names passed_over = pass_over_slow(idle, now);
   for (auto& [id, group] : groups_) {
-    if (!idle.empty() && may_start(group) && group.bound_for.empty())
+    if (!idle.empty() && may_start(group, now) && group.bound_for.empty())
       start(group, idle, width_of(group.order.bundles.front()), now);
   }
   while (!queue_.empty() && !idle.empty()) {
@@ -247,7 +255,10 @@ void GroupPlan::assign(Instant now) {
 void GroupPlan::drop(const std::string& id) {
   Group& group = groups_.at(id);
   if (group.stage == Stage::running) stop(group);
-  if (count_wanted(group.order.bundles) != 0) is_sorted_out_ = false;
+  if (count_wanted(group.order.bundles) != 0) {
+    is_sorted_out_ = false;
+    past_.groups.tasks_rerun += group.tasks();
+  }
   group.order.machines = group.order.partners = group.order.holders = {};
   publish(group);
   groups_.erase(id);
@@ -262,7 +273,8 @@ void GroupPlan::note_fetched(const std::string& id, bool fetched, Instant now) {
     past_.groups.done += count_wanted(group.order.bundles);
     group.commits_left = commits_to_keep_result;
     unfetched_in_a_row_ = 0;
-    return;
+    group.order.is_fetched = true;
+    return publish(group);
   }
   if (const auto hand = hands_.find(group.order.machines.front()); hand != hands_.end())
     hand->second.bench.strike(now, 1s);
@@ -284,6 +296,15 @@ std::vector<GroupPlan::Answer> GroupPlan::take_answers() {
   return answers;
 }
 
+std::map<std::uint64_t, std::string> GroupPlan::take_handed_back() {
+  std::map<std::uint64_t, std::string> requests;
+  for (const auto& [key, each] : handed_back_) {
+    if (wants_are_stale_ || reported_tokens_.contains(each.token)) continue;
+    if (const auto wanted = wanted_.extract(key)) requests[wanted.mapped().second.serial] = each.why;
+  }
+  return requests;
+}
+
 std::map<std::string, std::vector<GroupOrder>> GroupPlan::take_orders() {
   std::map<std::string, std::vector<GroupOrder>> all;
   if (!is_in_charge_) return all;
@@ -301,7 +322,11 @@ std::vector<GroupOrder> GroupPlan::orders_for(const std::string& machine) const 
 
 Tally GroupPlan::tally() const {
   Tally total = past_;
+  GroupTally& groups = total.groups;
   for (const auto& [id, group] : groups_) {
+    if (wanted_.contains(group.order.bundles.front().key())) groups.tasks += group.tasks();
+    if (group.is_recovering) ++groups.recovering;
+    if (group.stage != Stage::done && leave_of(group)) ++groups.vacating;
     if (group.stage != Stage::running) continue;
     const Tally& own = group.tally;
     merge(total, {.task_rate = own.task_rate,
@@ -314,11 +339,15 @@ Tally GroupPlan::tally() const {
                   .note = own.note});
     total.stillness.include(
         {.any_stirs = own.stillness.any_stirs, .any_long_at_work = own.stillness.any_long_at_work});
-    total.groups +=
-        {.running = 1, .tasks = group.tasks(), .ready = own.ready, .memory_bytes = own.memory_bytes};
+    ++groups.running;
+    groups.ready += own.ready;
+    groups.memory_bytes += own.memory_bytes;
+    groups.longest_task_seconds = std::max(groups.longest_task_seconds, own.longest_task_seconds);
   }
   for (const auto& [name, hand] : hands_) total.peak_bytes += hand.peak_bytes;
-  total.groups.out = wanted_.size();
+  groups.out = wanted_.size();
+  if (groups.running == 0 && groups.recovering > 0)
+    total.note = "its groups wait for a machine that can run them; last " + last_trouble_;
   return total;
 }
 

@@ -1,16 +1,17 @@
 // Decides where a job's groups run, commits their checkpoints, and starts again those that fail or lag. It
-// touches no clock, disk or network.
+// touches no clock, disk or network. Each group follows the rules of a job: Cuts and a RestartPolicy.
 //
 // Invariants:
 // 1. The trunk gets a result only for the very bundles that it asks for, from nodes like its own, and only
 //    once every machine that made it has checked its copy of the program.
 // 2. A fault stops only the group that runs on that machine.
-// 3. It never judges the job. If a group keeps failing, the job goes on without groups.
+// 3. It never judges the job. Where a job would fail, the group is handed back to the trunk.
 // 4. A group starts again only once each machine that ran it has stopped it, or is no longer heard.
 #pragma once
 
 #include "control/policy.hpp"
-#include "keeper/coordinator/stuck_watch.hpp"
+#include "keeper/coordinator/cuts.hpp"
+#include "keeper/coordinator/restart_policy.hpp"
 #include "keeper/groups/group_records.hpp"
 
 namespace troth::keeper {
@@ -59,6 +60,8 @@ class GroupPlan {
   [[nodiscard]] std::vector<Finished> take_finished() { return std::exchange(finished_, {}); }
   void note_fetched(const std::string& id, bool fetched, Instant now);
   [[nodiscard]] std::vector<Answer> take_answers();
+  // The requests whose tasks the trunk is to run itself, each with the reason.
+  [[nodiscard]] std::map<std::uint64_t, std::string> take_handed_back();
   // "", or why the job must go on without groups.
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
@@ -82,7 +85,7 @@ class GroupPlan {
   struct Hand {
     std::string boot;
     bool heard = false;
-    bool leaving = false;
+    std::optional<Leave> leaving;
     bool refused = false;  // its nodes are not like the trunk's
     Bench bench;
     HandReport report;
@@ -109,6 +112,15 @@ class GroupPlan {
     std::uint64_t tasks_then = 0;
     Instant then;
   };
+  struct Troubles {
+    Troubles(std::size_t machines, Instant now)
+        : placement(static_cast<std::uint32_t>(machines), false, now) {}
+
+    JobRecord record{.start_seconds = 0};
+    Placement placement;
+    RestartPolicy restarts{record, placement};
+    unsigned mishaps = 0;  // since it last advanced
+  };
   struct Group {
     enum class Stage : std::uint8_t { waiting, running, fetching, done };
 
@@ -119,40 +131,52 @@ class GroupPlan {
     Instant began;
     Instant attempt_began;
     Instant may_lag_from;
-    Instant stirred_at;  // for the StuckWatch
-    Tally tally;         // of the attempt
-    std::uint64_t restored_tasks = 0;
-    std::uint64_t committed_tasks = 0;  // these two are of the attempt's
-    double committed_cpu_seconds = 0;
-    double earlier_cpu_seconds = 0;  // that its checkpoint has of earlier ones
+    Instant stirred_at;                           // for the StuckWatch
+    Tally tally;                                  // of the attempt
+    std::optional<std::uint64_t> restored_tasks;  // once the attempt runs
+    double committed_cpu_seconds = 0;             // of the attempt's
+    double earlier_cpu_seconds = 0;               // that its checkpoint has of earlier ones
     Pace pace;
-    std::int64_t settled_epoch = -1;
+    Cuts cuts{Instant()};
     bool is_adopted = false;
+    bool is_recovering = false;
+    bool must_leave = false;  // one of its machines
     std::size_t partner_shift = 0;
-    unsigned failures = 0;            // that the job may be to blame for
-    unsigned mishaps = 0;             // others, since its last checkpoint
+    std::unique_ptr<Troubles> troubles;  // null until it has had any
+    Instant not_before;
+    std::uint64_t undone_tasks = 0;   // as in a JobRecord
     std::optional<Instant> moves_by;  // with or without a final cut
     std::string bound_for;            // a machine, or "" for any
     unsigned moves = 0;
     unsigned commits_left = 0;  // of the trunk's, until that surely has the result
 
-    [[nodiscard]] std::uint64_t tasks() const { return restored_tasks + tally.tasks; }
+    [[nodiscard]] std::uint64_t tasks() const {
+      return restored_tasks ? *restored_tasks + tally.tasks : order.saved_tasks;
+    }
     [[nodiscard]] double cpu_a_bundle() const {
       return (earlier_cpu_seconds + tally.cpu_seconds) / static_cast<double>(order.bundles.size());
     }
     [[nodiscard]] double seconds_until(Instant time) const {
       return std::chrono::duration<double>(time - attempt_began).count();
     }
+    [[nodiscard]] bool restores() const {
+      return !order.layout.is_null() && !order.layout.at("loaders").empty();
+    }
     [[nodiscard]] bool may_move() const;
     [[nodiscard]] double seconds_to_move() const;
   };
   using Stage = Group::Stage;
+  struct HandedBack {
+    std::string token;  // of its last attempt
+    std::string why;
+  };
 
   // group_plan.cpp: what is wanted, and who is given it.
   void adopt(const std::string& machine, const GroupOrder& order, Instant now);
   void sort_out();
   [[nodiscard]] Names find_idle(Instant now);
-  [[nodiscard]] bool may_start(const Group& group) const;
+  [[nodiscard]] bool is_being_stopped(const Group& group) const;
+  [[nodiscard]] bool may_start(const Group& group, Instant now) const;
   void assign(Instant now);
   [[nodiscard]] std::size_t width_of(const Bundle& bundle) const;
   [[nodiscard]] std::size_t batch_size(const Hand& hand, std::size_t width) const;
@@ -166,15 +190,28 @@ class GroupPlan {
   // group_attempts.cpp: one group's attempts.
   void start(Group& group, Names& idle, std::size_t width, Instant now);
   void drive(Group& group, Instant now);
-  bool handle_trouble(Group& group, Instant now);
   void lay_out(Group& group);
-  void settle_checkpoint(Group& group);
+  // Returns whether the attempt has begun on every machine.
+  bool see_started(Group& group, Instant now);
+  void read_tally(Group& group);
+  [[nodiscard]] std::optional<Leave> leave_of(const Group& group) const;
+  [[nodiscard]] std::optional<Demand> demand_of(const Group& group, Instant now) const;
+  // Returns whether the attempt has stopped.
+  bool follow(Group& group, Cuts::Outcome outcome);
+  void settle_checkpoint(Group& group, Instant now);
   void mend_partners(Group& group);
   void finish(Group& group, Instant now);
   void stop(Group& group);
   void free_machines(Group& group);
   void publish(Group& group);
   [[nodiscard]] bool all_have(const Group& group, bool Share::*step) const;
+
+  // group_troubles.cpp: faults. The first returns whether there is one.
+  bool handle_trouble(Group& group, Instant now);
+  void judge(Group& group, RestartPolicy::Facts facts);
+  void restart(Group& group, const std::string& why);
+  void hand_back(const Group& group, const std::string& why);
+  [[nodiscard]] Fleet fleet(Instant now) const;
 
   // group_moves.cpp: slow machines. `idle` has the quickest first, and loses those that are given a use.
   void note_cpu(const Group& group);
@@ -207,7 +244,10 @@ class GroupPlan {
   std::set<std::string> untold_;  // machines
   std::vector<Finished> finished_;
   std::size_t unfetched_in_a_row_ = 0;
+  std::map<std::string, HandedBack> handed_back_;  // by key
+  std::ptrdiff_t failed_majority_ = 0;             // of the groups that have ended
   std::string failure_;
+  std::string last_trouble_;
   StuckWatch stuck_;
   std::set<std::string> reported_tokens_;  // of the attempts that machines say they have
   Tally past_;                             // of attempts that are over

@@ -13,28 +13,31 @@ struct Bundle {
   Blob tasks;
   Blob values;
   launch::LibraryCopies libraries{};  // that the trunk had opened
+  std::uint32_t twin = 0;             // tells apart requests that are alike in every byte
 
-  [[nodiscard]] std::string key() const { return tasks.hash + values.hash; }
+  [[nodiscard]] std::string key() const {
+    return tasks.hash + values.hash + (twin > 0 ? std::to_string(twin) : "");
+  }
 };
-TROTH_JSON(Bundle, tasks, values, libraries)
+TROTH_JSON(Bundle, tasks, values, libraries, twin)
 
 // It goes to the machines that run the group, and to those that hold or are to hold its checkpoint.
 struct GroupOrder {
   std::string id;
   std::vector<Bundle> bundles;
-  std::string identity;  // of the trunk's nodes
-  std::string token;     // of the attempt, whose number and checkpoint are in `signal`
-  Names machines;        // none between attempts
-  Names partners;        // who get a lone machine's copies; several machines keep each other's
-  Names holders;         // of the committed checkpoint
-  std::string held_as;   // the id under which they have it
-  Json layout;           // packed; null until every machine has prepared
+  std::string identity;           // of the trunk's nodes
+  std::string token;              // of the attempt, whose number and checkpoint are in `signal`
+  Names machines;                 // none between attempts
+  Names partners;                 // who get a lone machine's copies; several machines keep each other's
+  Names holders;                  // of the committed checkpoint
+  std::uint64_t saved_tasks = 0;  // about how many that has, or else the result
+  Json layout;                    // packed; null until every machine has prepared
   Signal signal;
   bool is_finished = false;  // its one machine then only keeps `result`
   Blob result;
   bool is_fetched = false;  // the dispatcher has `result` too
 };
-TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, held_as, layout, signal,
+TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, saved_tasks, layout, signal,
            is_finished, result, is_fetched)
 
 // A machine runs one group of a job at a time.

@@ -53,6 +53,7 @@ void note_group(const Machine& machine, const std::string& store, const std::str
       .bundles = order.bundles,
       .identity = order.identity,
       .holders = order.holders,
+      .saved_tasks = order.saved_tasks,
       .signal = {.attempt = order.signal.committed.attempt, .committed = order.signal.committed}};
   replace_whole_file(note_of(machine, store), to_text({{"life", life}, {"order", idle}}));
 }

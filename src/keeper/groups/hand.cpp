@@ -51,7 +51,11 @@ Hand::Hand(Machine& machine, Order job, Surroundings around)
     reporter_.request();
   });
   machine.janitor.post([folder = folder_] { folder.create(); });
-  machine.janitor.post([&machine, job = job_, then] { then(orders_on_disk(machine, job)); });
+  machine.janitor.post([&machine, job = job_, then] {
+    std::vector<GroupOrder> orders;
+    run_logged([&] { orders = orders_on_disk(machine, job); });
+    then(orders);
+  });
 }
 
 Hand::~Hand() {
@@ -70,7 +74,15 @@ bool Hand::admit(const std::shared_ptr<Connection>& dispatcher, const Json& requ
 void Hand::hear(const std::shared_ptr<Connection>& dispatcher, const Json& message) {
   if (!uplink_.hear(dispatcher, message)) return;
   report_ticks_ = message.at("report_ticks");
+  const bool had_group = has_group();
   follow(message.at("orders"));
+  if (had_group != has_group()) around_.on_share();
+}
+
+bool Hand::has_group() const {
+  return !running_.empty() || std::ranges::any_of(orders_, [](const auto& each) {
+    return each.second.is_finished && !each.second.is_fetched;
+  });
 }
 
 void Hand::follow(const std::vector<GroupOrder>& orders) {
@@ -209,21 +221,18 @@ void Hand::pass_on_order() {
 }
 
 void Hand::take_result(const Json& message, const fs::path& folder) {
-  const auto then = lifetime_.bind([this, token = share_.token, tasks = message.at("tasks")](
-                                       const Blob& result, const std::string& error) {
+  const auto conclude = [this, token = share_.token, tasks = message.at("tasks")](const Blob& result,
+                                                                                  const std::string& error) {
     if (token != share_.token) return;
     share_.result = result;
     share_.figures = {{"tasks", tasks}};
     if (!error.empty()) share_.verdict = {Trouble::unfit, "cannot keep a group's result: " + error};
     reporter_.request();
-  });
-  in_background([bundles = folder_, file = folder / launch::group_result_file, then] {
-    try {
-      then(bundles.take(file), std::string());
-    } catch (const std::exception& error) {
-      then(Blob(), std::string(error.what()));
-    }
-  });
+  };
+  lifetime_.offload(
+      [bundles = folder_, file = folder / launch::group_result_file] { return bundles.take(file); },
+      [conclude](const Blob& result) { conclude(result, ""); },
+      [conclude](const std::string& error) { conclude({}, error); });
 }
 
 void Hand::end_attempt() {

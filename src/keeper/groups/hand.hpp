@@ -33,6 +33,8 @@ class Hand {
   void tick();
   // Null unless it runs a group.
   [[nodiscard]] Attempt* attempt() const { return attempt_.get(); }
+  // As in a Share.
+  [[nodiscard]] bool has_group() const;
 
   // Deletes the checkpoints of all the job's groups. It blocks.
   static void remove_checkpoints(Machine& machine, const std::string& job);

@@ -9,12 +9,20 @@ Order JobGroups::order() const {
   return entry != nullptr ? entry->get<Order>() : Order();
 }
 
+Signal JobGroups::signal() const {
+  const Json* const entry = tree_.find(board_key(signal_prefix, job_));
+  return entry != nullptr ? entry->get<Signal>() : Signal();
+}
+
 std::optional<Crew> JobGroups::crew(const Order& order) const {
   if (const Json* const named = tree_.find(board_key(crew_prefix, job_))) return named->get<Crew>();
   if (order.working == 0) return std::nullopt;
   Crew own;
-  for (std::size_t position = 0; position < order.working; ++position)
+  const Signal latest = signal();
+  for (std::size_t position = 0; position < order.working; ++position) {
     own.boots[order.machines[position]] = order.boots[position];
+    if (latest.paused && latest.attempt == order.attempt) own.leaving[order.machines[position]] = Leave::hold;
+  }
   return own;
 }
 
@@ -37,8 +45,7 @@ void JobGroups::follow_board() {
   }
   if (!has_groups || (now.working > 0 && now.machines.front() != machine_.self.name)) dispatcher_.reset();
   if (!dispatcher_) return;
-  const Json* const signal = tree_.find(board_key(signal_prefix, job_));
-  dispatcher_->follow(now, signal != nullptr ? signal->get<Signal>().committed : Checkpoint());
+  dispatcher_->follow(now, signal().committed);
   if (machines) dispatcher_->follow(*machines);
 }
 
@@ -117,6 +124,7 @@ void JobGroups::add_to(Tally& tally) {
 void JobGroups::add_to(Report& report) const {
   if (dispatcher_ && report.shares.contains(job_)) dispatcher_->add_to(report.shares[job_]);
   if (attempt() != nullptr) report.shares[job_].group_pids = attempt()->share().pids;
+  if (hand_ && hand_->has_group()) report.shares[job_].has_group = true;
 }
 
 }  // namespace troth::keeper

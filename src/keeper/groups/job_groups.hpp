@@ -39,7 +39,9 @@ class JobGroups {
 
  private:
   [[nodiscard]] Order order() const;
-  // Until the coordinator has named a crew, it is the trunk's machines. Between attempts there is then none.
+  [[nodiscard]] Signal signal() const;
+  // Until the coordinator has named a crew, it is the trunk's machines, and is paused with the trunk. Between
+  // attempts there is then none.
   [[nodiscard]] std::optional<Crew> crew(const Order& order) const;
   [[nodiscard]] Attempt::Addresses addresses() const;
   void inherit_groups();

@@ -214,6 +214,8 @@ double Checkpointer::paid_share() const {
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
   outcome_.part.has_running_task = has_passed_task_;
+  outcome_.part.is_overtaken = std::exchange(has_lapsed_, false);
+  if (outcome_.part.is_overtaken) ++lapses_;
   if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);
   if (!outcome_.part.files.empty() && domain_.index != 0) host_.saved(epoch_, outcome_.part);
   const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * paid_share() / domain_.cores());
@@ -253,6 +255,8 @@ void Checkpointer::settled(Epoch epoch, bool committed) {
 Epoch Checkpointer::pause(bool paused) {
   final_epoch_ = paused ? std::optional(epoch_ + 1) : std::nullopt;
   pause_lapses_at_ = Instant::max();
+  has_lapsed_ = false;
+  lapses_ = 0;
   domain_.scheduler.pause(paused);
   return epoch_ + 1;
 }
@@ -265,10 +269,12 @@ void Checkpointer::expect_pause() {
   domain_.scheduler.pause(true);
 }
 
-// A drain may be waiting for a task that needs others to run, for their memory or a lock.
+// A drain may be waiting for a task that needs others to run, for their memory or a lock. Another cut
+// then has their work, and waits longer.
 void Checkpointer::tend_pause(Instant now) {
-  pause_lapses_at_ =
-      stage() == Stage::draining ? std::min(pause_lapses_at_, now + longest_paused_drain) : Instant::max();
+  const Duration patience = longest_paused_drain * (1 + 3 * lapses_);
+  pause_lapses_at_ = stage() == Stage::draining ? std::min(pause_lapses_at_, now + patience) : Instant::max();
+  has_lapsed_ = has_lapsed_ || now >= pause_lapses_at_;
   if (const bool holds = now < pause_lapses_at_; holds != domain_.scheduler.is_paused())
     domain_.scheduler.pause(holds);
 }
@@ -276,8 +282,8 @@ void Checkpointer::tend_pause(Instant now) {
 Instant Checkpointer::next_cut() const {
   if (final_epoch_ && next_ != Instant::max()) {
     if (*final_epoch_ > epoch_) return {};
-    // Nothing runs meanwhile, and the fault may have been only that a new partner had yet to be told.
-    if (committed_ == false) return std::max(std::min(next_, cut_at_ + shortest_interval), not_before_);
+    // The last did not do: it failed, or lacks some work. Nothing runs meanwhile.
+    return std::max(std::min(next_, cut_at_ + shortest_interval), not_before_);
   }
   const std::uint32_t groups =
       domain_.attempt.kind == Attempt::Kind::group && !fixed_interval_ ? domain_.attempt.job_width : 1;

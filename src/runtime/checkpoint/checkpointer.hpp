@@ -94,6 +94,8 @@ class Checkpointer final : public Checkpoints {
 
   std::optional<Epoch> final_epoch_;  // while it is paused
   Instant pause_lapses_at_ = Instant::max();
+  bool has_lapsed_ = false;  // during this cut
+  unsigned lapses_ = 0;      // during this pause
 
   std::uint64_t dealings_at_arm_ = 0;
   Epoch quiet_since_ = 0;  // they have been the same at every arming from this one on

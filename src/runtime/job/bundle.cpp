@@ -12,7 +12,9 @@ constexpr unsigned most_gathering_rounds = 64;
 
 }  // namespace
 
-Reach::Reach(ThreadContext& context, std::span<Cell* const> roots) : context_(context) {
+Reach::Reach(ThreadContext& context, std::span<Cell* const> roots, std::size_t groups) : context_(context) {
+  const std::size_t budget = context.domain().budget.limit();
+  const std::size_t most_bytes = std::min(groups * (budget / reach_share), budget / results_share);
   const auto note = [this](Cell& cell) {
     if (numbers_.emplace(&cell, cells_.size()).second) cells_.push_back(&cell);
   };
@@ -28,7 +30,7 @@ Reach::Reach(ThreadContext& context, std::span<Cell* const> roots) : context_(co
     }
     has_failures_ = has_failures_ || value->failed;
     bytes_ += sizeof(Cell) + sizeof(Parcel) + value->total_bytes + value->buffer_count * sizeof(Block);
-    can_travel_ = bytes_ <= context.domain().budget.limit() / reach_share;
+    can_travel_ = bytes_ <= most_bytes;
     for (const Handle& handle : value->handles()) {
       if (handle.cell == nullptr) continue;
       can_travel_ = can_travel_ && handle.role < Role::promise;

@@ -10,11 +10,15 @@
 
 namespace troth::runtime {
 
+// Groups' results all come to one domain, and may take one part in this many of its budget.
+inline constexpr std::size_t results_share = 2;
+
 // The values that some futures lead to, as far as this domain has them. Copies are pinned while it lasts.
 // A home's value may be cold, or turn so: all together might not fit in memory.
 class Reach {
  public:
-  Reach(ThreadContext& context, std::span<Cell* const> roots);
+  // The values are those of that many `groups`.
+  Reach(ThreadContext& context, std::span<Cell* const> roots, std::size_t groups = 1);
   ~Reach();
   Reach(const Reach&) = delete;
   Reach& operator=(const Reach&) = delete;

@@ -114,17 +114,20 @@ void make_group(Attempt& attempt, std::vector<std::string> files) {
 
 bool GroupEnding::or_fail(const std::function<void()>& step) {
   try {
-    step();
+    if (!is_spoilt_) step();
   } catch (const DamagedFile&) {
-    return false;  // the store ends the attempt, and the next may do better
+    is_spoilt_ = true;  // the store ends the attempt, and the next may do better
+  } catch (const std::system_error& problem) {
+    is_spoilt_ = true;
+    host_.value_lost(std::string("its disk does not take a group's result: ") + problem.what());
   } catch (const std::exception& problem) {
     flow_.domain().fail(std::string("a group's result cannot be written: ") + problem.what());
   }
-  return !flow_.domain().has_failed();
+  return !is_spoilt_ && !flow_.domain().has_failed();
 }
 
 bool GroupEnding::write_values(Cell& root) {
-  const Reach reach(flow_, std::array{&root});
+  const Reach reach(flow_, std::array{&root}, flow_.domain().attempt.arguments.size() / 2);
   if (gathering_.ask(flow_, reach)) {
     gathering_.end_round();
     return false;

@@ -48,6 +48,7 @@ class GroupEnding {
   Duration path_{};
   Gathering gathering_;
   std::optional<BundleWriter> out_;
+  bool is_spoilt_ = false;  // by this machine's disk
   std::vector<std::uint64_t> unread_failures_;
 };
 

@@ -16,8 +16,6 @@ constexpr std::size_t most_groups_out = 16384;
 // Groups whose inputs differ at all have a copy each of those that they share. So beyond this many for each
 // machine, their files may take only a budget of the disk.
 constexpr std::size_t least_groups_out = 4;
-// Results all come to one domain, where the tasks themselves would have left them on many.
-constexpr std::size_t results_share = 2;  // of the budget
 constexpr std::size_t slight_result_bytes = 4096;
 // The program did not ask for its library's calls to wait behind all its other work.
 constexpr std::chrono::seconds patience_of_stages{1};
@@ -332,7 +330,19 @@ bool Groups::tend() {
   return std::exchange(last_withheld_, withheld) != withheld;
 }
 
+Groups::Group Groups::take_out(std::uint64_t serial) {
+  Group group = std::move(out_.at(serial));
+  out_.erase(serial);
+  tasks_out_ -= group.tasks.size();
+  bytes_out_ -= group.bytes;
+  return group;
+}
+
 void Groups::open(const GroupResult& result) {
+  if (result.file.empty()) {
+    for (const std::uint64_t serial : result.serials) run_here(take_out(serial).tasks);
+    return;
+  }
   const Epoch epoch = follow_epoch();
   std::size_t wanted = 0;
   for (const std::uint64_t serial : result.serials)
@@ -355,15 +365,13 @@ void Groups::open(const GroupResult& result) {
   host_.inherit_libraries(account.libraries);
   auto output = outputs.begin();
   for (const std::uint64_t serial : result.serials) {
-    const Group group = std::move(out_.extract(serial).mapped());
+    const Group group = take_out(serial);
     for (Task* const task : group.tasks) let_go_of(flow_, *task, epoch);
     for (std::size_t index = 0; Task* const task : group.tasks) {
       if (group.is_read[index++])
         flow_.set(*task->result, *ThreadContext::retain(*output++->cell->value), epoch, task->spec.priority);
       flow_.free_task(*task);
     }
-    tasks_out_ -= group.tasks.size();
-    bytes_out_ -= group.bytes;
     domain_.withheld_tasks.fetch_sub(group.tasks.size());
   }
   for (Cell* const cell : cells) flow_.release(*cell);

@@ -57,6 +57,7 @@ class Groups {
   void offer(std::vector<std::vector<Task*>> sets);
   GroupRequest write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files);
   void run_here(std::span<Task* const> tasks);
+  [[nodiscard]] Group take_out(std::uint64_t serial);
   void open(const GroupResult& result);
   void give_up(std::string_view why);
   Epoch follow_epoch();

@@ -92,6 +92,7 @@ struct SavedPart {
   std::vector<std::string> files;  // the manifest is last
   std::uint64_t memory_bytes = 0;  // about what it takes of the budget of whoever loads it
   bool has_running_task = false;   // whose work so far it lacks
+  bool is_overtaken = false;       // tasks ran on after its cut, although that was to be final
 };
 
 // A part may be shared out among several domains, each of which loads some of its shards.

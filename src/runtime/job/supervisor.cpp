@@ -19,7 +19,7 @@ constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::chrono::milliseconds writing_gap{5};
 constexpr std::chrono::microseconds groups_gap{50'000};
 constexpr std::size_t most_named = 6;
-constexpr std::chrono::seconds group_patience_for_messages{3};
+constexpr std::chrono::seconds group_patience_for_messages{6};
 
 enum IdleSum : std::size_t { sent, received, unfinished, held, blocked, draining, threw, finished };
 constexpr IdleSum for_aftermath = finished;  // which only the wave for work has

@@ -375,7 +375,10 @@ void ProcessHost::tell_part(const char* type, Epoch epoch, const SavedPart& part
         {"memory_bytes", part.memory_bytes}});
 }
 
-void ProcessHost::saved(Epoch epoch, const SavedPart& part) { tell_part("checkpoint", epoch, part); }
+void ProcessHost::saved(Epoch epoch, const SavedPart& part) {
+  if (part.is_overtaken) tell({{"type", "paused"}, {"epoch", epoch + 1}});
+  tell_part("checkpoint", epoch, part);
+}
 
 void ProcessHost::save_failed(Epoch epoch, std::string_view error) {
   tell({{"type", "checkpoint_failed"}, {"epoch", epoch}, {"error", error}});

@@ -133,23 +133,23 @@ TEST(JobCrew, LetsGoOfLostMachinesAtOnceAndOfLeaversWhenTheirGroupsHaveMovedOrTi
       const std::string name = machine(dice() % 12);
       JobCrew::Condition& condition = conditions[name];
       if (const auto draw = dice() % 8; !crew.record()->boots.contains(name)) {
-        condition = {std::to_string(dice()), false, true};
+        condition = {std::to_string(dice()), std::nullopt, true, 10s};
         crew.add({name}, look);
       } else if (draw < 2) {
         condition.boot = draw == 0 ? "" : "again";
       } else if (draw == 2) {
-        condition.runs_group = !condition.runs_group;
+        condition.has_group = !condition.has_group;
       } else {
-        condition.leaves = !condition.leaves;
+        condition.leaves = condition.leaves ? std::nullopt : std::optional(Leave::yield);
         leaving_since[name] = now;
       }
       Crew expected;
       for (const auto& [member, boot] : crew.record()->boots) {
         const JobCrew::Condition& each = conditions[member];
-        if (each.boot != boot || (each.leaves && (!each.runs_group || now > leaving_since[member] + 10s)))
+        if (each.boot != boot || (each.leaves && (!each.has_group || now > leaving_since[member] + 10s)))
           continue;
         expected.boots[member] = boot;
-        if (each.leaves) expected.leaving.push_back(member);
+        if (each.leaves) expected.leaving[member] = *each.leaves;
       }
       crew.review(look, now);
       ASSERT_EQ(crew.record(), expected) << "seed " << seed;
