@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <mutex>
 #include <thread>
 
 #include "folder/emitted_file.hpp"
@@ -71,6 +72,33 @@ void read_back(const fs::path& file, std::span<const launch::Extent> extents) {
   }
 }
 
+// While one lasts, a try of that life may be inside a rename.
+class Naming {
+ public:
+  explicit Naming(const std::string& life) {
+    const std::lock_guard lock(mutex_);
+    own_ = lives_.insert(life);
+  }
+  ~Naming() {
+    const std::lock_guard lock(mutex_);
+    lives_.erase(own_);
+  }
+  Naming(const Naming&) = delete;
+  Naming& operator=(const Naming&) = delete;
+  Naming(Naming&&) = delete;
+  Naming& operator=(Naming&&) = delete;
+
+  [[nodiscard]] static bool any_of(const std::string& life) {
+    const std::lock_guard lock(mutex_);
+    return lives_.contains(life);
+  }
+
+ private:
+  static inline std::mutex mutex_;
+  static inline std::multiset<std::string> lives_;
+  std::multiset<std::string>::iterator own_;
+};
+
 // What one try asks of the coordinator that ordered it. Each call throws a Refusal once it is not wanted.
 class OutOrder {
  public:
@@ -85,6 +113,11 @@ class OutOrder {
     }
   }
 
+  void begin_naming() {
+    naming_.emplace(request_.at("life").get<std::string>());
+    require_lease();
+  }
+
   [[nodiscard]] std::vector<Letter> emitted_files(Json which) const {
     which.update({{"emitted", true}, {"at_once", true}});
     return ask("letters", which).at("letters");
@@ -92,6 +125,7 @@ class OutOrder {
 
   // Waits for a holder that is away. Throws NoCopy if there is none to wait for.
   void read(Letter file, const std::function<Sink()>& begin) {
+    naming_.reset();
     for (bool is_fresh = false; !read_letter(caller_, file, begin); is_fresh = true) {
       if (is_fresh && file.may_be_lost) throw NoCopy(file.blob.hash);
       if (is_fresh) std::this_thread::sleep_for(out_retry_pause);
@@ -115,6 +149,7 @@ class OutOrder {
   const Caller& caller_;
   const Json& request_;
   std::optional<Instant> leased_at_;
+  std::optional<Naming> naming_;
 };
 
 // A file that is lost costs only itself.
@@ -165,20 +200,22 @@ std::string list_clashes(Names spared) {
 Json write_out(Machine& machine, const Json& request) {
   const fs::path folder = request.at("folder").get<std::string>();
   const fs::path tries = folder / plain_name(".troth-" + request.at("life").get<std::string>());
+  if (request.contains("only_asks")) return {{"swept", !Naming::any_of(request.at("life"))}};
   if (!request.contains("token")) {
     discard(tries);
     std::error_code unknown;
     return {{"swept", !fs::exists(tries, unknown) && !unknown}};
   }
   OutOrder order(machine.caller, request);
-  Staging staging{tries / plain_name(request["token"]), [&order] { order.require_lease(); }};
+  Staging staging{tries / plain_name(request["token"]), [&order] { order.begin_naming(); }};
   if (!request.at("mode").is_null()) staging.mode = request["mode"].get<fs::perms>();
   const std::shared_ptr<void> ending(nullptr, [&](void*) {
     discard(staging.drafts);
     ::rmdir(tries.c_str());
   });
   try {
-    OutOrder(order).require_lease();  // so that a late request makes no folder. That lease is not used.
+    // So that a late request makes no folder. That lease is not used.
+    OutOrder(machine.caller, request).require_lease();
     fs::create_directory(tries);
     fs::create_directory(staging.drafts);
     order.require_lease();

@@ -16,6 +16,7 @@ inline constexpr std::chrono::seconds out_lease{5};  // from when it was asked f
 // The request "write_out". Its answer says whether the files are "written", and has an "error" or "". After a
 // failure, "patience_seconds" says for how long further tries are worth making, and is null if there is no
 // end to that. A request with no "token" only removes the job's drafts, and is told whether they are "swept".
+// With "only_asks" it leaves the folder alone, and they count as swept unless a try may be inside a rename.
 [[nodiscard]] Json write_out(Machine& machine, const Json& request);
 
 // The request "fill_out", which the first makes of a segment's holder. It writes only to drafts that exist.

@@ -123,12 +123,16 @@ void Delivery::call_off(Action then) {
 }
 
 // A writer that does not answer may be paused between its last look at the lease and a rename. Another
-// machine that sees the folder takes its drafts away.
+// machine that sees the folder takes its drafts away. If none can reach the folder, the word of a writer
+// whose lease is over will do.
 void Delivery::sweep() {
   if (!on_swept_) return;
   if (has_swept_ && now() > leases_end_) record_.out_writers.clear();
   if (record_.out_writers.empty()) return std::exchange(on_swept_, {})();
-  for (const std::string& writer : record_.out_writers) sweep_on(writer);
+  for (const std::string& writer : record_.out_writers) {
+    sweep_on(writer);
+    if (now() > leases_end_) sweep_on(writer, true);
+  }
   if (now() + out_lease > leases_end_ + delivery_pause) {
     Names others = leadership_.roster.up(true);
     others.resize(std::min(others.size(), most_sweepers));
@@ -137,19 +141,21 @@ void Delivery::sweep() {
   leadership_.machine.loop.after(delivery_pause, lifetime_.bind([this] { sweep(); }));
 }
 
-void Delivery::sweep_on(const std::string& machine) {
-  if (!leadership_.roster.is_up(machine) || !sweeping_.insert(machine).second) return;
+void Delivery::sweep_on(const std::string& machine, bool only_asks) {
+  if (!leadership_.roster.is_up(machine) || !sweeping_.emplace(machine, only_asks).second) return;
+  Json request{{"life", record_.life}, {"folder", record_.submission.out}};
+  if (only_asks) request["only_asks"] = true;
   lifetime_.offload(
       [caller = leadership_.machine.caller, address = leadership_.roster.find(machine)->report.member.address,
-       request = Json{{"life", record_.life}, {"folder", record_.submission.out}}] {
-        return caller.call(address, "write_out", request).at("swept").get<bool>();
-      },
-      [this, machine](bool is_swept) {
-        sweeping_.erase(machine);
-        has_swept_ = true;
+       request] { return caller.call(address, "write_out", request).at("swept").get<bool>(); },
+      [this, machine, only_asks](bool is_swept) {
+        sweeping_.erase({machine, only_asks});
+        has_swept_ = has_swept_ || !only_asks;
         if (is_swept && record_.out_writers.erase(machine) > 0 && record_.out_writers.empty()) sweep();
       },
-      [this, machine](const std::string&) { sweeping_.erase(machine); });
+      [this, machine, only_asks](const std::string&) {
+        sweeping_.erase({machine, only_asks});
+      });
 }
 
 }  // namespace troth::keeper

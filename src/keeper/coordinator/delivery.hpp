@@ -37,7 +37,7 @@ class Delivery {
   void end_try(std::string problem);
   void on_answer(const std::string& machine, const Json& answer);
   void sweep();
-  void sweep_on(const std::string& machine);
+  void sweep_on(const std::string& machine, bool only_asks = false);
 
   Leadership& leadership_;
   JobRecord& record_;
@@ -55,8 +55,8 @@ class Delivery {
 
   Action on_swept_;
   Instant leases_end_;
-  std::set<std::string> sweeping_;
-  bool has_swept_ = false;  // on some machine
+  std::set<std::pair<std::string, bool>> sweeping_;  // the arguments of each call that is under way
+  bool has_swept_ = false;                           // on some machine
 };
 
 }  // namespace troth::keeper

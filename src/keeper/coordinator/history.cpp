@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/text.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -40,7 +42,7 @@ void History::end(const std::string& reason, double at) {
   if (!lacks("ended_at")) return;
   entries_.back().update(
       {{"ended_at", moment(at)},
-       {"ended_because", reason.substr(0, std::min(reason.find('\n'), max_reason_bytes))}});
+       {"ended_because", clip(std::string_view(reason).substr(0, reason.find('\n')), max_reason_bytes)}});
 }
 
 void History::reopen() { entries_.back().update({{"ended_at", nullptr}, {"ended_because", nullptr}}); }

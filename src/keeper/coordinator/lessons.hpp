@@ -18,9 +18,8 @@ class Lessons {
   void of_job(const char* name, Value& value) {
     if (use_ != Use::write) {
       if (stored_.contains(name)) unpack(stored_[name], value);
-    } else if (value != Value()) {
-      // A record is bounded, so a long list of machines is learnt again.
-      if (Json packed = pack(value); to_text(packed).size() <= most_bytes) stored_[name] = std::move(packed);
+    } else if (Json packed = pack(value); packed != pack(Value()) && to_text(packed).size() <= most_bytes) {
+      stored_[name] = std::move(packed);
     }
   }
   template <class Value>
@@ -29,6 +28,7 @@ class Lessons {
   }
 
  private:
+  // A record is bounded, so a long list of machines is learnt again.
   static constexpr std::size_t most_bytes = 2048;
   using Times = std::map<std::string, Instant>;
 
@@ -40,7 +40,7 @@ class Lessons {
     } else if constexpr (std::same_as<Value, Instant>) {
       return value == Instant::max() ? Json() : pack(value - now_);
     } else if constexpr (std::same_as<Value, std::optional<Instant>>) {
-      return pack(value.value());
+      return value ? pack(*value) : Json();
     } else if constexpr (std::same_as<Value, Times>) {
       Json times;
       for (const auto& [name, time] : value) times[name] = pack(time);

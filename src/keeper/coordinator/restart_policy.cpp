@@ -24,6 +24,8 @@ Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures,
 
 }  // namespace
 
+TROTH_JSON(Complaint, from, about)
+
 void sort_by_trouble(std::vector<Finding>& findings) {
   std::ranges::stable_sort(findings, {}, [](const Finding& finding) { return finding.verdict.trouble; });
 }
@@ -45,6 +47,7 @@ void RestartPolicy::list(Lessons& lessons) {
   stuck_.list(lessons);
   lessons.of_job("spoilt_moves", spoilt_moves_);
   lessons.of_machines("judged_at", judged_at_);
+  lessons.of_machines("complaints", complaints_);
   lessons.of_machines("false_starts", false_starts_);
   lessons.of_machines("wasted_runs", wasted_runs_);
   lessons.of_machines("bad_files", bad_files_);

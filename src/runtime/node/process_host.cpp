@@ -14,6 +14,7 @@
 
 #include "base/linux.hpp"
 #include "base/standard_streams.hpp"
+#include "base/text.hpp"
 #include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
 #include "launch/library_copies.hpp"
@@ -61,7 +62,7 @@ nlohmann::json busiest_functions(const std::vector<std::uint64_t>& profile) {
   nlohmann::json functions = nlohmann::json::array();
   for (const auto& [nanoseconds, name] : by_time) {
     if (nanoseconds == 0 || functions.size() == most) break;
-    functions.push_back({{"name", launch::short_function_name(name).substr(0, longest_name)},
+    functions.push_back({{"name", std::string(clip(launch::short_function_name(name), longest_name))},
                          {"seconds", static_cast<double>(nanoseconds) * 1e-9}});
   }
   return functions;

@@ -1,6 +1,7 @@
 // For LD_PRELOAD. It acts on the drafts of `submit --out` as the files in $HELD_FOLDER say:
-//   mkdir, rename  the next such call renames that file to "held", waits until that goes, and then makes
-//   "passed" full           no folder can be made
+//   mkdir, rename  the next such call renames that file to "held", waits until that goes, and makes "passed"
+//   full           no folder can be made
+//   hung           every look at a draft waits until that file goes
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -38,8 +39,14 @@ int hold(const char* name, const char* path, Call call) {
 
 }  // namespace
 
+int held_stat(const char* path, void* status) __asm__("stat");
 int held_mkdir(const char* path, mode_t mode) __asm__("mkdir");
 int held_rename(const char* from, const char* to) __asm__("rename");
+
+int held_stat(const char* path, void* status) {
+  while (std::strstr(path, "/.troth-") != nullptr && access(order("hung").c_str(), F_OK) == 0) usleep(5000);
+  return static_cast<int>(syscall(SYS_newfstatat, AT_FDCWD, path, status, 0));
+}
 
 int held_mkdir(const char* path, mode_t mode) {
   return hold("mkdir", path, [=] { return make_folder(path, mode); });

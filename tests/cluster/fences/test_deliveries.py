@@ -47,6 +47,14 @@ class DeliveryTest(EnvoyCase):
             (self.orders / "passed").rmdir()
             shutil.rmtree(self.out)
 
+    def test_a_job_is_cancelled_although_its_folder_hangs_on_every_machine(self) -> None:
+        self.up(2)
+        job = self.hold_at("mkdir")
+        (self.orders / "hung").touch()
+        self.troth("cancel", job)
+        (self.orders / "hung").unlink()
+        self.assert_successor_stands()
+
     def test_another_holder_writes_in_place_of_one_that_hangs(self) -> None:
         self.up(2)
         self.assert_has_files_of(self.hold_at("rename"), "old")

@@ -20,5 +20,26 @@ TEST(Turn, CountsTheWaitUnderEarlierCoordinators) {
   EXPECT_EQ(holder_under_new_coordinator(11min, 5min), 0U);
 }
 
+// An urgent job takes the machines for 10 s of every 2 minutes, and checkpoints go on in between.
+TEST(Turn, LastsUntilALongTaskThatKeepsStartingAgainHasEnded) {
+  Turn turn;
+  Turn::Rival slow{.sequence = 1};
+  Duration running{};
+  for (Duration time{}; running < 30min; time += 1s, slow.set_back_for += 1s) {
+    ASSERT_LT(time, 3h);
+    const auto last = static_cast<std::uint64_t>(2 + time / 2min);
+    if (turn.holder() == 1) slow.set_back_for = {};
+    slow.waits = turn.holder() != 1 && time % 2min < 10s;
+    if (slow.waits) {
+      slow.lost_task = std::max(slow.lost_task, std::exchange(running, {}));
+      turn.note({slow, {.sequence = last, .priority = 5, .age = time % 2min}}, last, Instant(9h) + time);
+    } else {
+      running += 1s;
+      ++slow.checkpoints;
+      turn.note({slow}, last, Instant(9h) + time);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace troth::keeper

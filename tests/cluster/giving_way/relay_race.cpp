@@ -1,5 +1,6 @@
-// Usage: relay_race LOG FILE. Runners go from machine to machine until FILE exists, so no machine can save
-// its work by itself. Each leg adds a line to LOG, which so shows what was run twice.
+// Usage: relay_race LOG FILE [groups]. Runners go from machine to machine until FILE exists, so no machine
+// can save its work by itself. Each leg adds a line to LOG, which so shows what was run twice. With `groups`
+// they run in two.
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -12,23 +13,32 @@ using Baton = std::vector<std::uint32_t>;
 
 constexpr std::uint32_t runners = 16;
 
-troth::future<bool> run_leg(const Arguments& arguments, std::uint32_t runner, std::uint32_t leg,
-                            Baton baton) {
+troth::future<int> run_leg(const Arguments& arguments, std::uint32_t runner, std::uint32_t leg, Baton baton) {
   std::ofstream(arguments.at(0), std::ios::app) << runner << ':' << leg << '\n';
   std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  if (std::filesystem::exists(arguments.at(1))) return troth::ready(baton == Baton(leg, runner));
+  if (std::filesystem::exists(arguments.at(1))) return troth::ready(baton == Baton(leg, runner) ? 1 : 0);
   baton.push_back(runner);
   return troth::spawn<run_leg>({.place = troth::on_machine(runner + leg), .pinned = true}, arguments, runner,
                                leg + 1, std::move(baton));
 }
 
-int count_right(int so_far, bool is_right) { return so_far + (is_right ? 1 : 0); }
+int add(int so_far, int more) { return so_far + more; }
+
+// Returns how many of its runners arrive with the right baton.
+troth::future<int> run_half(const Arguments& arguments, std::uint32_t half) {
+  troth::future<int> right = troth::ready(0);
+  for (std::uint32_t runner = half * runners / 2; runner < (half + 1) * runners / 2; ++runner)
+    right = troth::spawn<add>(right, troth::spawn<run_leg>(arguments, runner, 0U, Baton()));
+  return right;
+}
 
 troth::future<int> root(const Arguments& arguments) {
-  troth::future<int> right = troth::ready(0);
-  for (std::uint32_t runner = 0; runner < runners; ++runner)
-    right = troth::spawn<count_right>(right, troth::spawn<run_leg>(arguments, runner, 0U, Baton()));
-  return right;
+  const auto start = [&](std::uint32_t half) {
+    const troth::hints as_group{.team = troth::part(half, 2), .group = true};
+    return troth::spawn<run_half>(arguments.size() > 2 ? as_group : troth::hints(), arguments, half);
+  };
+  const troth::future<int> first = start(0);
+  return troth::spawn<add>(first, start(1));
 }
 
 }  // namespace

@@ -15,12 +15,14 @@ LONG_GRACE = ("--grace", 1000)
 
 
 class RaceCase(ClusterTest):
+    marks: tuple[str, ...] = ()
+
     def race(self, *options: object) -> str:
         """Returns once it runs. It makes no checkpoint unless it is asked to."""
         self.log = self.scratch / "legs"
         self.environment.setdefault("TROTH_CHECKPOINT_MS", "1000000")
         program = (BIN.parent / "tests/relay_race", self.log, self.release_file)
-        job = self.troth("submit", *options, "--", *program).strip()
+        job = self.troth("submit", *options, "--", *program, *self.marks).strip()
         self.await_legs()
         return job
 

@@ -18,7 +18,9 @@ class Trial {
   using Fault = std::function<Verdict(const std::string& machine)>;
 
   Trial(unsigned seed, std::size_t machines)
-      : dice_(seed), placement_(static_cast<std::uint32_t>(below(machines + 1)), true, now) {
+      : dice_(seed),
+        placement_(static_cast<std::uint32_t>(below(machines + 1)), true, now),
+        untaught_(placement_) {
     for (std::size_t index = 0; index < machines; ++index) benches_["m" + std::to_string(index)];
   }
 
@@ -40,6 +42,7 @@ class Trial {
       EXPECT_NE(decision.reason, "");
       EXPECT_LT(decision.delay, 15s);
       now += decision.delay;
+      if (changes_coordinator) change_coordinator();
     }
     return "running";
   }
@@ -47,6 +50,7 @@ class Trial {
   Instant now = Instant() + 1h;
   JobRecord record;
   bool has_checkpoint = false;
+  bool changes_coordinator = false;  // after each attempt
   unsigned attempts = 0;
   std::size_t width = 0;  // of the latest attempt
 
@@ -55,6 +59,17 @@ class Trial {
     Fleet all;
     for (const auto& [name, bench] : benches_) all.push_back({name, true, bench.holds(now)});
     return all;
+  }
+
+  void change_coordinator() {
+    record.lessons = nullptr;
+    Lessons written(record.lessons, Lessons::Use::write, now);
+    policy_->list(written);
+    record = Json::parse(to_text(record));
+    placement_ = untaught_;
+    policy_ = std::make_unique<RestartPolicy>(record, placement_);
+    Lessons read(record.lessons, Lessons::Use::read, now);
+    policy_->list(read);
   }
 
   Names choose(const Fleet& all) {
@@ -83,15 +98,16 @@ class Trial {
   }
 
   RestartPolicy::Decision decide_after_waiting(RestartPolicy::Facts facts) {
-    policy_.note_attempt();
-    if (RestartPolicy::Decision first = policy_.decide(facts); first.step != Step::wait) return first;
+    policy_->note_attempt();
+    if (RestartPolicy::Decision first = policy_->decide(facts); first.step != Step::wait) return first;
     facts.now = now += 1s;
-    return policy_.decide(facts);
+    return policy_->decide(facts);
   }
 
   std::mt19937 dice_;
   Placement placement_;
-  RestartPolicy policy_{record, placement_};
+  const Placement untaught_;
+  std::unique_ptr<RestartPolicy> policy_ = std::make_unique<RestartPolicy>(record, placement_);
   std::map<std::string, Bench, NaturalOrder> benches_;
   Names last_;
 };
@@ -146,6 +162,29 @@ TEST(RestartPolicy, AJobThatFailsWhereverItRunsIsFailedSoon) {
       EXPECT_FALSE(trial.has_checkpoint);
     }
   }
+}
+
+TEST(RestartPolicy, OneThatIsRebuiltFromTheRecordDecidesAsTheFirstWould) {
+  const std::vector<Verdict> verdicts{
+      verdict_of(Trouble::damaged),     verdict_of(Trouble::no_memory),
+      verdict_of(Trouble::crashed),     verdict_of(Trouble::no_start),
+      verdict_of(Trouble::unfit),       verdict_of(Trouble::stalled),
+      verdict_of(Trouble::unreachable), {Trouble::exited, "it was killed", signalled}};
+  const auto story = [&](unsigned seed, bool changes_coordinator) {
+    Trial trial(seed, 1 + seed % 7);
+    trial.changes_coordinator = changes_coordinator;
+    const Instant until = trial.now + 15min;
+    const std::size_t first = trial.below(verdicts.size());
+    std::vector<std::pair<Instant, std::string>> runs;
+    const std::string state = trial.run([&](const std::string& machine) {
+      runs.emplace_back(trial.now, machine);
+      return trial.now < until && machine != "m5"
+                 ? verdicts[(first + trial.below(1 + seed % 3)) % verdicts.size()]
+                 : Verdict();
+    });
+    return std::pair(state, runs);
+  };
+  for (unsigned seed = 0; seed < 300; ++seed) ASSERT_TRUE(story(seed, true) == story(seed, false)) << seed;
 }
 
 class OneDecision : public testing::Test {

@@ -24,6 +24,8 @@ std::map<std::string, long> settings{
     {"steps", 0},        // of each group
     {"gate_within", 0},  // whether each group ends with a gate
     {"result_kb", 0},    // of each group
+    {"first_kb", 0},     // that the first group's result has besides
+    {"busy_gate", 0},    // whether a task that no checkpoint can pass is at a gate all along
     {"gate_beside", 0},  // whether the trunk takes the first group's result through a gate
     {"wide_rounds", 0},  // rounds of 24 steps after the groups
 };
@@ -49,6 +51,11 @@ long gate(const std::string& name, long count) {
   return count;
 }
 
+long busy_gate() {
+  for (long index = 0; index < 70'000; ++index) (void)troth::ready(index);
+  return gate("busy_gate", 0);
+}
+
 Bytes filled(long size, long value) {
   Bytes bytes(size);
   std::fill_n(bytes.mutable_data(), size, static_cast<char>(value));
@@ -62,7 +69,8 @@ Bytes table(long index) {
 
 future<Bytes> solve(long index, long count) {
   const future<long> end = spawn<chain>("group" + std::to_string(index), count, settings.at("steps"));
-  return spawn<filled>(settings.at("result_kb") * 1000, spawn<gate>(std::string("gate_within"), end));
+  return spawn<filled>((settings.at("result_kb") + (index == 0 ? settings.at("first_kb") : 0)) * 1000,
+                       spawn<gate>(std::string("gate_within"), end));
 }
 
 long size_after(const Bytes& bytes, long /*earlier*/) { return std::ssize(bytes); }
@@ -88,6 +96,7 @@ future<long> root(const std::vector<std::string>& /*arguments*/) {
   }
   const future<long> end = spawn<widen>(settings.at("wide_rounds"), spawn<total>(parts));
   parts = {end};
+  if (settings.at("busy_gate") != 0) parts.push_back(spawn<busy_gate>());
   for (long index = 0; index < settings.at("tables"); ++index) {
     const troth::hints there{.place = troth::on_machine(index)};
     parts.push_back(spawn<size_after>(there, spawn<table>(there, index), end));
