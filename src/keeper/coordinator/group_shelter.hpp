@@ -13,6 +13,9 @@ namespace troth::keeper {
 
 class GroupShelter {
  public:
+  // The latest checkpoint of each group, with each copy's machine.
+  using Latest = std::map<std::string, std::vector<std::pair<std::string, GroupCopy>>>;
+
   // If it `is_inherited`, an earlier coordinator may have put copies on machines of the crew.
   GroupShelter(Leadership& leadership, const Job& job, bool is_inherited);
 
@@ -20,6 +23,9 @@ class GroupShelter {
   void list_needs(Account& account);
   // Of one checkpoint, or one of each if `checkpoint` is none. Nothing while machines are yet to answer.
   [[nodiscard]] std::optional<std::vector<GroupCopy>> find_copies(const Checkpoint& checkpoint);
+  [[nodiscard]] Latest latest() const { return latest_in(stocks_); }
+  // Every machine that is up has said what it has, and no copy is being made.
+  [[nodiscard]] bool is_settled() const { return !is_busy_ && !has_news(survey()); }
 
  private:
   struct Site {
@@ -34,8 +40,6 @@ class GroupShelter {
     std::vector<GroupCopy> copies;
   };
   using Stocks = std::map<std::string, Stock>;
-  // The latest checkpoint of each group, with each copy's machine.
-  using Latest = std::map<std::string, std::vector<std::pair<std::string, GroupCopy>>>;
 
   // What a background thread does at one go.
   struct Round {
