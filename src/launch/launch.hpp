@@ -38,7 +38,10 @@
 //   crashed      {task, promise, signal, status, remark, node, backtrace}  a task died of a fault signal, or
 //                with `signal` 0 it called exit(status). `promise` describes its result, and `remark` the
 //                thread if that was no worker. `task` is the same in every attempt. See backtrace.hpp.
-//   failed       {error, no_memory}   the job's own error, which another attempt would only repeat
+//   child_killed {task, kind, signal, for_memory}  that task's child process was, and its node now dies. With
+//                `for_memory`, the child has failed in any way since the kernel killed some process for that.
+//   failed       {error, no_memory, no_disk}  the job's own error, which another attempt would only repeat.
+//                With `no_disk`, this machine's disk took no more evicted values.
 //   unwritten    {error}              this machine's disk did not take the result
 //   stuck        {error}              a task does not end here, and soon did on another machine
 //   diverged     {error}              a task did not repeat what it had done, so only the root is left
@@ -154,13 +157,14 @@ struct Launch {
   std::uint32_t job_width = 1;       // the job has this many times the attempt's machines
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
   bool carries_mail = false;         // the keeper knows mail.hpp
-  std::string messages_dir{};        // only in a direct run
+  std::vector<std::uint32_t> killing_kinds{};  // functions whose child processes are killed in every run
+  std::string messages_dir{};                  // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, share_bytes, crowded, inputs,
                                                 input_checksums, placed_inputs, input_socket, result_dir,
                                                 segment_line, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                carries_mail, is_trunk, job_width, bundles)
+                                                carries_mail, is_trunk, job_width, bundles, killing_kinds)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;
