@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "control/child_deaths.hpp"
 #include "launch/launch.hpp"
 #include "launch/library_copies.hpp"
 #include "launch/stillness.hpp"
@@ -246,7 +247,7 @@ struct JobRecord {
   Json figures = Json::object();
   Json history = Json::array();    // see History
   std::uint32_t narrowings = 0;    // attempts that were no failures, and that clients do not count
-  GroupTally groups;               // the latest dispatcher's last word
+  GroupTally groups;               // the latest dispatcher's last word, with the events of all
   GroupTally earlier_groups;       // the events of those before it
   std::uint64_t groups_saved = 0;  // at least this many have their results in the checkpoint
   std::string ungrouped;           // why it has none any longer, or ""
@@ -255,6 +256,7 @@ struct JobRecord {
   std::uint64_t undone_tasks = 0;  // just past where it last went back for its histories
   double watched_since = 0;        // by the Turn; or 0
   Setback setback;
+  ChildDeaths child_deaths;
   Json lessons;                              // see job_lessons.cpp
   std::set<std::string> out_writers;         // see Delivery
   std::string accepted_by_copy;              // see name_of_copy()
@@ -266,7 +268,7 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
            start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
            exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
-           groups_saved, setback, lessons)
+           groups_saved, setback, lessons, child_deaths)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
@@ -351,11 +353,12 @@ struct Order {
   Names holders;              // of the program and inputs
   Whereabouts whereabouts;
   Checkpoint restore;
-  std::string stopped_because;  // between attempts, for each keeper's EventLog
-  bool gave_way = false;        // that was no failure
-  bool is_trunk = false;        // it may have groups
-  bool has_mail = false;        // from before this attempt
-  std::uint32_t job_width = 1;  // as in a Launch
+  std::vector<std::uint32_t> killing_kinds;  // as in a Launch
+  std::string stopped_because;               // between attempts, for each keeper's EventLog
+  bool gave_way = false;                     // that was no failure
+  bool is_trunk = false;                     // it may have groups
+  bool has_mail = false;                     // from before this attempt
+  std::uint32_t job_width = 1;               // as in a Launch
   // These four are for a group, whose order each machine makes for itself.
   Names bundles;                          // as in a Launch
   std::uint64_t bytes_taken = 0;          // of the budget, by the trunk
@@ -366,7 +369,7 @@ struct Order {
   [[nodiscard]] bool is_abridged() const { return submission.program.hash.empty(); }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings)
+           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, killing_kinds)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

@@ -1,9 +1,19 @@
 #include "keeper/coordinator/cuts.hpp"
 
+#include <cmath>
+
 #include "base/seconds.hpp"
 #include "control/policy.hpp"
 
 namespace troth::keeper {
+
+// Machines often come several at a time, and so do urgent jobs.
+Demand demand_to_grow() {
+  return {.reason = stopped_to_grow,
+          .delay = std::chrono::seconds(2),
+          .patience = FinalCut::longest_patience / 3,
+          .forced = false};
+}
 
 Demand demand_for(Leave leave, std::string reason) {
   Demand demand{

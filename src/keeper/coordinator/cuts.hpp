@@ -7,6 +7,9 @@
 
 namespace troth::keeper {
 
+inline constexpr const char* stopped_to_grow = "more machines can join";
+
+[[nodiscard]] Demand demand_to_grow();
 // That of a notice has no deadline, which only the coordinator knows.
 [[nodiscard]] Demand demand_for(Leave leave, std::string reason = "");
 

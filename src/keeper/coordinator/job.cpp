@@ -396,7 +396,7 @@ Json Job::final_figures() const {
   const auto restored = figures.value("restored_tasks", std::uint64_t{0});
   figures["groups"] = group_figures();
   figures["tasks_rerun"] =
-      record_.earlier_tasks - std::min(record_.earlier_tasks, restored) + all_groups().tasks_rerun;
+      record_.earlier_tasks - std::min(record_.earlier_tasks, restored) + record_.groups.tasks_rerun;
   figures["cpu_seconds"] = record_.earlier_cpu_seconds + usage.cpu_seconds;
   figures["peak_bytes"] = usage.private_bytes + std::clamp(figures.value("peak_heap_bytes", std::uint64_t{0}),
                                                            usage.least_shared_bytes, usage.most_shared_bytes);
@@ -440,6 +440,7 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.error = error;
   record_.figures["seconds"] = seconds();
   record_.crashes.clear();
+  record_.child_deaths = {};
   record_.exit_sites = Names();
   record_.held = false;
   current_.reset();

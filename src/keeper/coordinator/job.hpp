@@ -24,16 +24,7 @@
 
 namespace troth::keeper {
 
-inline constexpr const char* stopped_to_grow = "more machines can join";
 inline constexpr const char* stopped_to_narrow = "it leaves its machines to its groups";
-
-// Machines often come several at a time, and so do urgent jobs.
-[[nodiscard]] inline Demand demand_to_grow() {
-  return {.reason = stopped_to_grow,
-          .delay = std::chrono::seconds(2),
-          .patience = FinalCut::longest_patience / 3,
-          .forced = false};
-}
 
 class Account;
 
@@ -184,7 +175,6 @@ class Job {
   void enter_in_history(const Order& order);
   // These are in job_group_figures.cpp.
   void note_groups(GroupTally latest);
-  [[nodiscard]] GroupTally all_groups() const;
   [[nodiscard]] std::uint64_t count_tasks() const;  // that are finished and kept
   [[nodiscard]] Json group_figures() const;
   void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;

@@ -64,6 +64,7 @@ Order Job::whole_order() const {
           .narrowings = saved_.narrowings,
           .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
+          .killing_kinds = record_.child_deaths.killing_kinds,
           .is_trunk = allows_groups()};
 }
 
@@ -406,7 +407,7 @@ void Job::settle_checkpoint() {
     bench(placement_.faults().note_progress());
   }
   if (count_tasks() > record_.setback.tasks) record_.setback = {};
-  if (record_.groups.out == 0) record_.groups_saved = all_groups().done;
+  if (record_.groups.out == 0) record_.groups_saved = record_.groups.done;
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   crew_.note_commit();

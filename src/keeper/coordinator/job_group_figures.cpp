@@ -9,14 +9,14 @@ namespace troth::keeper {
 void Job::note_groups(GroupTally latest) {
   if (latest.dispatcher.empty() || !allows_groups()) return;
   if (latest.dispatcher != record_.groups.dispatcher) {
-    const GroupTally last = std::exchange(record_.groups, {});
-    GroupTally& earlier = record_.earlier_groups;
-    earlier.add_events_of(last);
-    earlier.tasks_rerun += last.tasks - std::min(last.tasks, latest.tasks);
+    GroupTally& last = record_.groups;
+    last.tasks_rerun += last.tasks - std::min(last.tasks, latest.tasks);
     // The trunk asks again for the results that its checkpoint lacks.
     const std::uint64_t asked_again = std::max(latest.done + latest.out, last.out) - last.out;
-    earlier.done -= std::min(asked_again, earlier.done - std::min(earlier.done, record_.groups_saved));
+    last.done -= std::min(asked_again, last.done - std::min(last.done, record_.groups_saved));
+    record_.earlier_groups = last;
   }
+  latest.add_events_of(record_.earlier_groups);
   if (latest.done < record_.groups.done) return;  // the result has overtaken it
   latest.keep_events_of(record_.groups);
   const GroupTally before = std::exchange(record_.groups, latest);
@@ -27,18 +27,12 @@ void Job::note_groups(GroupTally latest) {
   history().note_group_losses(before, latest, count_tasks(), silent_at, unix_seconds());
 }
 
-GroupTally Job::all_groups() const {
-  GroupTally all = record_.groups;
-  all.add_events_of(record_.earlier_groups);
-  return all;
-}
-
 std::uint64_t Job::count_tasks() const {
   return (current_ ? current_->progress.total() : record_.checkpoint_effort).tasks + record_.groups.tasks;
 }
 
 Json Job::group_figures() const {
-  const GroupTally all = all_groups();
+  const GroupTally& all = record_.groups;
   if (!crew_.exists() && all.done + all.out + all.handed_back == 0 && record_.ungrouped.empty())
     return nullptr;
   return {{"done", all.done},

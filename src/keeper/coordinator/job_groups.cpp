@@ -225,8 +225,8 @@ void Job::enter_in_history(const Order& order) {
 void Job::ungroup(const std::string& why) {
   record_.ungrouped = why.substr(0, why.find('\n'));
   crew_ = {};
-  record_.earlier_groups.add_events_of(record_.groups);
-  record_.earlier_groups.tasks_rerun += std::exchange(record_.groups, {}).tasks;
+  record_.groups.out = 0;
+  record_.groups.tasks_rerun += std::exchange(record_.groups.tasks, 0);
   stop("it goes on without groups, since " + record_.ungrouped);
 }
 

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t named_machines = 4;  // in one message
 constexpr std::size_t most_spares_tried = 8;
+constexpr std::size_t most_full_disks = 8;
 // No job waits for a machine that had been down for this long when it was submitted.
 constexpr Duration long_gone = 10min;
 // How long a job waits for a machine before it tries whether it fits without, from its root.
@@ -46,8 +47,9 @@ SharedNames Placement::usually_acceptable(const Fleet& fleet) {
 }
 
 SharedNames Placement::accepted_of(const Fleet& fleet, const SharedNames& usual) const {
-  const bool is_usual = refused_.empty() && unfit_.empty() && shunned_.empty() && !faults_.has_suspects() &&
-                        !wants_largest_ && stay_ == 0 && least_machines_ == 1 && least_ <= usual->size();
+  const bool is_usual = refused_.empty() && unfit_.empty() && shunned_.empty() && full_disks_.empty() &&
+                        !faults_.has_suspects() && !wants_largest_ && stay_ == 0 && least_machines_ == 1 &&
+                        least_ <= usual->size();
   return is_usual ? usual : std::make_shared<const Names>(acceptable(fleet));
 }
 
@@ -85,8 +87,7 @@ void Placement::claim(Bid& bid) const {
   bid.machines = previous_;
   bid.machines.resize(std::min(previous_working_, previous_.size()));
   std::erase_if(bid.machines, [this](const std::string& name) {
-    return faults_.is_suspect(name) || refused_.contains(name) || unfit_.contains(name) ||
-           shunned_.contains(name);
+    return faults_.is_suspect(name) || refused_.contains(name) || unfit_.contains(name) || shuns(name);
   });
   bid.claims = !aside_;
 }
@@ -164,7 +165,7 @@ Names Placement::acceptable(const Fleet& fleet) const {
       without(pool, [&](const std::string& name) { return is_benched(name) && unfit_.contains(name); });
   Names rested = without(pool, is_benched);
   Names usable = !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
-  Names others = without(usable, [this](const std::string& name) { return shunned_.contains(name); });
+  Names others = without(usable, [this](const std::string& name) { return shuns(name); });
   return others.size() >= std::max<std::size_t>(needed, 1) ? others : usable;
 }
 
@@ -231,6 +232,11 @@ bool Placement::replace_spare(const std::string& machine, const std::string& spa
   return unfit_.size() <= most_spares_tried && !next.empty() && !unfit_.contains(next);
 }
 
+bool Placement::note_full_disk(const std::string& machine, const Fleet& fleet) {
+  return full_disks_.size() < most_full_disks && full_disks_.size() + 1 < candidates(fleet).size() &&
+         full_disks_.insert(machine).second;
+}
+
 void Placement::note_fit(const Names& machines) {
   for (const std::string& name : machines) unfit_.erase(name);
   patient_since_ = Instant::max();
@@ -279,6 +285,7 @@ void Placement::list(Lessons& lessons) {
   lessons.of_machines("refused", refused_);
   lessons.of_machines("unfit", unfit_);
   lessons.of_machines("shunned", shunned_);
+  lessons.of_machines("full_disks", full_disks_);
   lessons.of_machines("least_machines", least_machines_);
   lessons.of_machines("least_from_root", least_from_root_);
   lessons.of_machines("ran_out_at", ran_out_at_);

@@ -39,6 +39,7 @@ class Placement {
         submitted_at_(submitted_at) {}
 
   // Those that a job would take if no other job had any. Most jobs share the `usual` list.
+  [[nodiscard]] Names acceptable(const Fleet& fleet) const;
   [[nodiscard]] static SharedNames usually_acceptable(const Fleet& fleet);
   [[nodiscard]] SharedNames accepted_of(const Fleet& fleet, const SharedNames& usual) const;
   // Fills in what a job that waits asks for, given `bid.has_run`.
@@ -79,6 +80,8 @@ class Placement {
   [[nodiscard]] bool replace_spare(const std::string& machine, const std::string& spare, const Fleet& fleet);
   // The job does without these, if enough others are left.
   void shun(std::set<std::string> machines) { shunned_ = std::move(machines); }
+  // The machine's disk took no more of the job's values. Returns whether the job has yet to try without it.
+  [[nodiscard]] bool note_full_disk(const std::string& machine, const Fleet& fleet);
   // The job has advanced on `machines`.
   void note_fit(const Names& machines);
 
@@ -109,8 +112,10 @@ class Placement {
   [[nodiscard]] Names matching(const Fleet& fleet, bool including_retiring) const;
   // As many as it takes of the largest, whether up or away, and any that are about as large as all of those.
   [[nodiscard]] std::set<std::string> largest(const Fleet& fleet) const;
+  [[nodiscard]] bool shuns(const std::string& machine) const {
+    return shunned_.contains(machine) || full_disks_.contains(machine);
+  }
   [[nodiscard]] bool may_return(const Standing& machine) const;
-  [[nodiscard]] Names acceptable(const Fleet& fleet) const;
   [[nodiscard]] std::string spare_for(const std::string& machine, const Fleet& fleet) const;
   // None, unless one failure domain has all of `machines`.
   [[nodiscard]] Names spares_apart(const Names& machines, const Fleet& fleet) const;
@@ -129,6 +134,7 @@ class Placement {
   std::set<std::string> refused_;
   std::set<std::string> unfit_;
   std::set<std::string> shunned_;
+  std::set<std::string> full_disks_;
   std::size_t least_machines_ = 1;   // it has run out of memory on fewer
   std::size_t least_from_root_ = 1;  // the same, with no checkpoint to blame
   Instant ran_out_at_;

@@ -153,6 +153,7 @@ RestartPolicy::Decision RestartPolicy::on_crash(const Facts& facts, Decision res
 RestartPolicy::Decision RestartPolicy::on_death(const Facts& facts, Decision restart) {
   const auto& [machine, verdict] = facts.findings.front();
   const std::uint32_t count = ++record_.exits_since_checkpoint;
+  if (record_.child_deaths.note(verdict.subject, count)) return restart;
   if (record_.exit_sites.size() < max_exit_sites) record_.exit_sites.push_back(machine);
   if (!placement_.faults().note_death(count, machine, placement_.candidates(facts.fleet))) {
     if (count > prompt_retries) restart.delay = retry_step * std::min(count, 20U);
@@ -204,8 +205,11 @@ RestartPolicy::Decision RestartPolicy::on_failed_start(const Facts& facts, Decis
 // The job is at fault only if it does not fit as it would have run with no fault: on all of its machines, and
 // from its root. A checkpoint may lie unevenly, if it was made or loaded while a machine was away.
 RestartPolicy::Decision RestartPolicy::on_no_memory(const Facts& facts) {
-  const std::string& text = facts.findings.front().verdict.text;
+  const auto& [machine, verdict] = facts.findings.front();
+  const std::string& text = verdict.text;
   if (facts.is_narrow_trunk) return {Step::restart_wide, "on one of its machines, " + text};
+  if (verdict.subject == "disk" && placement_.note_full_disk(machine, facts.fleet))
+    return {Step::restart, fmt::format("it does without {}, where it ran {}", machine, text)};
   if (placement_.note_no_memory(facts.working.size(), facts.fleet, facts.now, facts.restored))
     return {Step::restart_on_more, fmt::format("on only {} of its machines, {}", facts.working.size(), text)};
   if (placement_.note_small_machines(facts.working, facts.fleet))

@@ -45,14 +45,16 @@ void GroupPlan::publish(Group& group) {
 // It makes do with fewer machines. Those that it had keep their positions, and holders come next.
 void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now) {
   GroupOrder& order = group.order;
-  std::optional<Names> unsuspected;
+  Names acceptable;
   if (group.troubles) {
-    Placement& placement = group.troubles->placement;
-    unsuspected = placement.faults().without_suspects(idle, placement.candidates(fleet(now)));
-    if (unsuspected->empty()) return;
+    const Names all = group.troubles->placement.acceptable(fleet(now));
+    std::ranges::copy_if(idle, std::back_inserter(acceptable), [&](const std::string& name) {
+      return std::ranges::binary_search(all, name, NaturalOrder());
+    });
+    if (acceptable.empty()) return;
     group.troubles->restarts.note_attempt();
   }
-  const Names& open = unsuspected ? *unsuspected : idle;
+  const Names& open = group.troubles ? acceptable : idle;
   // The last are asked for the parts first.
   const auto sound =
       std::ranges::stable_partition(order.holders, std::bind_front(&GroupPlan::is_starved, this));
@@ -67,6 +69,8 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
     hand.cpu_when_fed = 0;
     idle.erase(std::ranges::find(idle, name));
   }
+  if (const std::size_t wanted = std::exchange(group.grows_to, 0); wanted > 0)
+    group.grew_in_vain = order.machines.size() < wanted ? wanted : 0;
   order.token = draw_();
   order.layout = nullptr;
   order.signal = {.attempt = order.signal.attempt + 1, .committed = order.signal.committed};
@@ -155,6 +159,7 @@ void GroupPlan::read_tally(Group& group) {
   const std::int64_t restored = group.restores() ? hand_of(group).report.share.restored_tasks : 0;
   if (restored < 0 || group.restored_tasks) return;
   group.restored_tasks = restored;
+  group.running_since = hand_of(group).heard_at;
   group.is_recovering = false;
   if (order.signal.committed.token == order.token) return;  // an earlier plan began the attempt
   past_.groups.tasks_rerun += order.saved_tasks - std::min(order.saved_tasks, *group.restored_tasks);
@@ -172,8 +177,8 @@ std::optional<Leave> GroupPlan::leave_of(const Group& group) const {
 
 std::optional<Demand> GroupPlan::demand_of(const Group& group, Instant now) const {
   if (const std::optional<Leave> leave = leave_of(group)) return demand_for(*leave);
-  if (!group.moves_by) return std::nullopt;
-  return Demand{.patience = *group.moves_by - now};
+  if (group.moves_by) return Demand{.patience = *group.moves_by - now};
+  return group.grows_to > 0 ? std::optional(demand_to_grow()) : std::nullopt;
 }
 
 bool GroupPlan::follow(Group& group, Cuts::Outcome outcome) {

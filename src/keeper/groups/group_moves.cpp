@@ -167,6 +167,30 @@ void GroupPlan::move_to_quicker(Names& idle, Instant now) {
   }
 }
 
+// A group that has less than its share takes idle machines, when a job would.
+void GroupPlan::offer_to_grow(std::size_t idle, Instant now) {
+  // One that has stopped for them comes first.
+  if (std::ranges::any_of(groups_, [this](const auto& each) { return is_being_stopped(each.second); }))
+    return;
+  for (auto& [id, group] : groups_) {
+    if (group.stage != Stage::running) continue;
+    group.grows_to = 0;
+    if (idle == 0 || !group.restored_tasks) continue;
+    Growth growth{
+        .machines = group.order.machines.size(),
+        .restart = group.running_since - group.attempt_began + to_duration(group.tally.longest_task_seconds),
+        .running = now - group.running_since,
+        .in_all = now - group.began};
+    if (usual_.tasks > 0) growth.left = to_duration(seconds_left(group, now));
+    const std::size_t width = std::min(width_of(group.order.bundles.front()), growth.machines + idle);
+    if (width <= std::max(growth.machines, group.grew_in_vain) ||
+        (!group.order.signal.paused && width < least_to_grow_to(growth).value_or(SIZE_MAX)))
+      continue;
+    group.grows_to = width;
+    idle -= width - growth.machines;
+  }
+}
+
 // With no machine to spare, it changes places with the group that is furthest ahead. Both then have less
 // left when the others end.
 void GroupPlan::relieve_starved(Instant now) {

@@ -239,7 +239,7 @@ void GroupPlan::assign(Instant now) {
     const auto next = [this] { return wanted_.at(queue_.front()).second.bundle; };
     const std::size_t width = width_of(next());
     const auto is_busy = [this](const std::string& name) { return !hands_.at(name).runs.empty(); };
-    if (2 * idle.size() < width && std::ranges::any_of(staying_, is_busy)) return;
+    if (2 * idle.size() < width && std::ranges::any_of(staying_, is_busy)) return offer_to_grow(0, now);
     std::vector<Bundle> bundles;
     for (const std::size_t size = batch_size(hands_.at(idle.front()), width);
          bundles.size() < size && !queue_.empty() && width_of(next()) == width; queue_.pop_front())
@@ -250,6 +250,7 @@ void GroupPlan::assign(Instant now) {
   move_to_quicker(idle, now);
   if (queue_.empty()) relieve_starved(now);
   move_laggards(idle, now);
+  offer_to_grow(queue_.empty() ? idle.size() : 0, now);
 }
 
 void GroupPlan::drop(const std::string& id) {

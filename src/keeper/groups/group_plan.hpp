@@ -130,6 +130,7 @@ class GroupPlan {
     Names last_machines;
     Instant began;
     Instant attempt_began;
+    Instant running_since;
     Instant may_lag_from;
     Instant stirred_at;                           // for the StuckWatch
     Tally tally;                                  // of the attempt
@@ -140,7 +141,9 @@ class GroupPlan {
     Cuts cuts{Instant()};
     bool is_adopted = false;
     bool is_recovering = false;
-    bool must_leave = false;  // one of its machines
+    bool must_leave = false;       // one of its machines
+    std::size_t grows_to = 0;      // that many machines, or 0
+    std::size_t grew_in_vain = 0;  // the same, if it then got fewer
     std::size_t partner_shift = 0;
     std::unique_ptr<Troubles> troubles;  // null until it has had any
     Instant not_before;
@@ -223,6 +226,7 @@ class GroupPlan {
   void move(Group& group, const std::string& machine, Instant now);
   void complete_moves(Names& idle, Instant now);
   void move_to_quicker(Names& idle, Instant now);
+  void offer_to_grow(std::size_t idle, Instant now);
   void relieve_starved(Instant now);
   void move_laggards(Names& idle, Instant now);
   [[nodiscard]] bool lags(const Group& group, Instant now) const;

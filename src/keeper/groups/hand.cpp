@@ -183,6 +183,7 @@ void Hand::begin(const Names& bundles) {
               .holders = std::move(latest.holders),
               .whereabouts = std::move(latest.whereabouts),
               .restore = group.signal.committed,
+              .killing_kinds = std::move(latest.killing_kinds),
               .job_width = static_cast<std::uint32_t>(around_.crew_size() / group.machines.size()),
               .bundles = bundles,
               .bytes_taken = around_.trunk_bytes(),

@@ -7,3 +7,7 @@ set_target_properties(relay_race PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 foreach(suite IN ITEMS Notice SmallNotice Resizing Hold Priority Allocation Replacement)
   troth_cluster_test(giving_way_${suite} -m unittest -v test_giving_way.${suite}Test)
 endforeach()
+foreach(suite IN ITEMS Notice Resizing Hold Priority)
+  troth_cluster_test(giving_way_groups_${suite} -m unittest -v test_with_groups.${suite}Test
+    -k stop_whole -k retire -k grow -k held_job -k idle_machine)
+endforeach()
