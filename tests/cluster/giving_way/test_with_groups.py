@@ -11,7 +11,7 @@ class GroupsCase(plain.RaceCase):
         """Its machines change with no new attempt."""
         eventually(
             f"it runs on {machines}",
-            lambda: (now := self.job(job))["machines"] == machines and (now["groups"] or {})["running"],
+            lambda: (now := self.job(job))["machines"] == machines and now["history"][-1]["running_at"],
         )
 
 
