@@ -41,8 +41,10 @@ void fill_from_holders(Machine& machine, const Json& request, const std::vector<
   const auto for_each = [&](std::size_t threads,
                             const std::function<void(Connection&, const Filling&)>& ask) {
     for_each_filling(fillings, threads, [&](const Filling& filling) {
-      ask_a_holder(machine, request.at("holders").at(filling.segment.hash),
-                   [&](Connection& holder) { ask(holder, filling); });
+      Names holders = request.at("holders").at(filling.segment.hash);
+      // One that has fallen silent may yet write to these drafts, so nobody finishes them in its place.
+      if (!request.at("alone")) holders.resize(1);
+      ask_a_holder(machine, holders, [&](Connection& holder) { ask(holder, filling); });
     });
   };
   // Some machines may not see the folder, or their writes to one page of a file may undo each other.
