@@ -54,7 +54,13 @@ void Job::bench(const Names& machines) {
   }
 }
 
-Order Job::idle_order() const { return whole_order(); }
+Order Job::idle_order() const {
+  Order order = whole_order();
+  if (!crew_.machines().empty()) return order;
+  order.submission = {.id = saved_.submission.id, .command = {saved_.submission.command.front()}};
+  order.whereabouts = {};
+  return order;
+}
 
 Order Job::whole_order() const {
   return {.submission = saved_.submission,
