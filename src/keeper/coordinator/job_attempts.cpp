@@ -334,6 +334,10 @@ bool Job::check_identities() {
         fail(launch::changed_code_error(code));
         return false;
       }
+      if (count_letters(true) > 0) {
+        fail(launch::other_processors_error);
+        return false;
+      }
       // The checkpoint came from an earlier cluster, whose machines were of another kind.
       record_.checkpoint = {};
       record_.identity.clear();

@@ -28,7 +28,7 @@ class JobGroups {
   void hear(const std::shared_ptr<Connection>& dispatcher, const Json& message);
 
   // Null unless a group runs here.
-  [[nodiscard]] const Attempt* attempt() const { return hand_ ? hand_->attempt() : nullptr; }
+  [[nodiscard]] Attempt* attempt() const { return hand_ ? hand_->attempt() : nullptr; }
   // As for a GroupPlan.
   [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const {
     return dispatcher_ ? dispatcher_->checkpoints_in_use() : std::nullopt;

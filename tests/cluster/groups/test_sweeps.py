@@ -1,6 +1,7 @@
 """Whatever holds for a job holds for one with groups."""
 
 import re
+import shutil
 import time
 
 from harness import eventually
@@ -47,6 +48,15 @@ class MachinesTest(GroupsCase):
         self.await_checkpoint(job)
         self.replace_coordinator(job)
         self.assertGreater(eventually("it runs", lambda: self.figure(job, "trunk_machines")), 1)
+
+    def test_a_wide_trunk_that_is_left_with_one_machine_keeps_its_groups(self) -> None:
+        self.up(2, "--memory", "256M")
+        self.sweep(tables=70, groups=2, steps=ENDLESS)
+        self.await_steps(200, "group")
+        urgent = self.submit_held(options=("--priority", 5, "--machines", 1))
+        self.await_checkpoint(urgent)
+        self.await_steps(len(self.steps()) + 50)
+        self.assertLess(self.repeats("group"), 10)
 
     def test_a_job_in_one_failure_domain_has_its_checkpoint_in_another_too(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
@@ -165,6 +175,21 @@ class ReportTest(GroupsCase):
         self.submit_held(options=("--priority", 5))
         records = self.folder("m0") / "catalog/records"
         eventually("it is recorded", lambda: re.search(rb"setback[^}]+\Wsince\W+[1-9]", records.read_bytes()))
+
+    def test_a_group_that_starts_afresh_counts_its_tasks_as_rerun(self) -> None:
+        self.up(2)
+        job = self.sweep(groups=2, steps=100, gate_within=True)
+        self.await_steps(2, "gate")
+        before = self.figure(job, "checkpoints")
+        eventually("they have saved", lambda: self.figure(job, "checkpoints") >= before + 4)
+        self.await_checkpoint(urgent := self.submit_held(options=("--priority", 5)))
+        self.troth("down")
+        for store in self.dir.glob(f"machines/*/checkpoints/{job}%*"):
+            shutil.rmtree(store)
+        self.troth("up")
+        self.troth("cancel", urgent)
+        self.release()
+        self.assertGreaterEqual(self.wait(job)["tasks_rerun"], 200)
 
     def test_the_counts_of_groups_outlast_the_roots_machine(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
