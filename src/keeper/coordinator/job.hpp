@@ -161,8 +161,8 @@ class Job {
   void find_stray_groups();
   void note_unsaved_groups();
   void publish_crew();
-  // Returns whether that is enough, so that the attempt can go on.
-  bool crew_follows(const Grant& grant);
+  // Returns whether that is enough, so that the attempt can go on. `why` is for one that cannot.
+  bool crew_follows(const Grant& grant, const std::string& why);
   // Those of the job's `machines` on which its trunk is to start.
   [[nodiscard]] Names seat_trunk(const Names& machines) const;
   void seat_crew(Names machines);
@@ -229,7 +229,7 @@ class Job {
     std::string moving_problem;
     std::optional<Demand> departure;
     std::optional<Demand> reallotment;
-    bool is_short = false;          // of the machines that its --machines asks for, counting its crew
+    std::string short_because;      // "" unless it has, with its crew, fewer machines than its least
     bool groups_lost_work = false;  // in giving way
     double crew_silent_at = 0;      // of the first machine whose loss the dispatcher has yet to report
     Cuts cuts{began};

@@ -26,7 +26,7 @@ bool Job::allows_groups() const {
 
 std::optional<Leave> Job::leave_of_all() const {
   if (record_.held) return Leave::hold;
-  if (current_ ? current_->is_short : placement_.is_aside()) return Leave::yield;
+  if (current_ ? !current_->short_because.empty() : placement_.is_aside()) return Leave::yield;
   return std::nullopt;
 }
 
@@ -129,7 +129,7 @@ void Job::publish_crew() {
   publish(crew_prefix, std::move(entry));
 }
 
-bool Job::crew_follows(const Grant& grant) {
+bool Job::crew_follows(const Grant& grant, const std::string& why) {
   reclaimed_.clear();
   if (grant.action == Grant::Action::give_way)
     reclaimed_.insert(grant.machines.begin(), grant.machines.end());
@@ -138,8 +138,9 @@ bool Job::crew_follows(const Grant& grant) {
   Names joining = trunk;
   if (grant.action == Grant::Action::grow) {
     std::ranges::copy(grant.machines, std::back_inserter(joining));
-  } else if (!record_.held && own_machines().size() < reclaimed_.size() + record_.submission.least_machines) {
-    current_->is_short = true;
+  } else if (!leave_of_all() &&
+             own_machines().size() < reclaimed_.size() + record_.submission.least_machines) {
+    current_->short_because = why;
   }
   const JobCrew::Look look = crew_look();
   std::erase_if(joining, [&](const std::string& name) {
@@ -148,7 +149,7 @@ bool Job::crew_follows(const Grant& grant) {
   crew_.add(joining, look);
   review_crew();
   const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
-  return !current_->is_short && std::ranges::none_of(trunk, is_reclaimed);
+  return current_->short_because.empty() && std::ranges::none_of(trunk, is_reclaimed);
 }
 
 void Job::seat_crew(Names machines) {

@@ -125,12 +125,13 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
   waits_for_.clear();
   if (current_) {
     const bool was_asked = std::exchange(current_->reallotment, std::nullopt).has_value();
-    if (crew_.exists() && crew_follows(grant)) return;
-    if (grant.action == Grant::Action::give_way) {
-      note_setback();
-      current_->reallotment = demand_for(Leave::yield, "it gives way to job " + grant.jobs.front());
-    } else if (current_->is_short) {
-      current_->reallotment = demand_for(Leave::yield, "it has fewer machines than its --machines asks for");
+    const bool yields = grant.action == Grant::Action::give_way;
+    const std::string why = yields ? "it gives way to job " + grant.jobs.front()
+                                   : "it has fewer machines than its --machines asks for";
+    if (crew_.exists() && crew_follows(grant, why)) return;
+    if (yields) note_setback();
+    if (yields || !current_->short_because.empty()) {
+      current_->reallotment = demand_for(Leave::yield, yields ? why : current_->short_because);
     } else if (grant.action == Grant::Action::grow) {
       current_->reallotment = demand_to_grow();
     }

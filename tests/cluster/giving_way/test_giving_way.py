@@ -244,7 +244,9 @@ class PriorityTest(RaceCase):
             self.assertEqual(self.wait(urgent)["attempts"], 1)
         self.await_running(job, 4)
         report = self.assert_nothing_repeated(job)
-        self.assertEqual(report["history"][0]["ended_because"], f"it gives way to job {first}")
+        # A trunk that is on one machine by then need not stop for the first.
+        stoppers = (first, second) if self.marks else (first,)
+        self.assertIn(report["history"][0]["ended_because"], [f"it gives way to job {each}" for each in stoppers])
 
     def test_a_small_job_fills_an_idle_machine_until_an_earlier_job_can_start(self) -> None:
         self.up(3)
