@@ -38,15 +38,16 @@ The other changes to existing tests add checks, move them, or follow a fix that 
 
 | What was eased | Now |
 |---|---|
-| `lives_namesakes` waits until a job's program is released. | Kept, beside a new test that stops the cluster as soon as the job is done. It passes. |
+| `lives_namesakes` waits until a job's program is released. | Kept, beside a new test that stops the cluster as soon as the job is done, with its program released or not. |
 | `test_releases` rewrites an archived folder's log, times and inodes. | The folders of 180993d5 start as they were left, but for their keys, which the repository does not keep. Earlier ones still get the rewrite, which makes an unpacked archive what that release would have left in place. One of 0.1.0 is also started as a copy. |
-| Chaos's `driver` went from a disk of 16 GiB to 8, with its bound of 4. | Not restored. Its coroutine awaits 12 GiB, which a replay needs, and two copies on three machines are 8 GiB each. No disk that has the room can stay under 4, and G4 promises half of the disk. |
+| Chaos's `driver` went from a disk of 16 GiB to 8, with its bound of 4. | `roomy_driver` has 16 GiB again, but a bound of 8. Its coroutine awaits 12 GiB, which a replay needs, and two copies on three machines are 8 GiB each. No disk that has the room can stay under 4, and G4 promises half of the disk. |
 | Chaos's `lanes` always has two workers. | `one_lane` has the same faults with one. |
 | `keepers_stalled_up` has its own network. | Two tests put another cluster on the only peer's port on purpose, for a keeper that runs and for one that starts. |
 | `eviction_MemoryDisk` waits for checkpoints on tmpfs to go. | A new test samples the node's resident size and those files together while the heap grows into their room. Their sum stays within the machine's memory. |
 | Many tests wait for a state before their fault. | Chaos's `early_faults` strikes within 0.4 s of a job's acceptance and of its end. |
-| Polls take a missing key in `status` for "not yet". | Every answer of `status` must now have its four main keys, and a coordinator or a problem. |
+| Polls take a missing key in `status` for "not yet". | Every answer to the harness's `status()` must now have its four main keys, and a coordinator or a problem. Two polls of clusters that are still starting ask by themselves, unchecked. |
 | The error that names a cycle is tested with values of 1 KiB. | Also with 1 MiB, in a run that has no disk. |
 | Eight memory tests left tests/open with eviction. | `a_loop_that_shuts_out_its_readers_fits_without_a_disk` stands for those that fail with no disk. |
 | A simulated trap has 1,000 seeds, and the test of resends damages 3%. | Nothing to restore: each has more faults and the same assertions. |
-| A skipped test, or an open test that passes, left CI green. | Both fail it. |
+| A skipped test, or an open test that passes, left CI green. | Both fail it. CI does not run the open tests that are marked `slow` or `uncertain`. |
+| The simulator no longer detects stuck tasks, since the keeper does that from threads' states. It is told. | Not restored. Its tests check only the recovery, and tests/cluster/stuck the detection. |

@@ -202,9 +202,8 @@ def play_down_and_up(stage: Stage) -> None:
     stage.finish(name)
 
 
-@scenario(3, nodes=1, workers=1, disk_gib=8)  # histories and their copies may take half of it
-def play_driver(stage: Stage) -> None:
-    """One coroutine awaits 4 MiB a round for 3,000 rounds, 12 GiB in all, and its node is killed."""
+def drive(stage: Stage) -> None:
+    half_a_disk = stage.cluster.shape.disk_gib << 29
     name = stage.client.submit(stage.job("driver", 3000, width=1 << 19, nap_ms=2), checkpoint_ms=0)
     peaks = {"memory": 0, "disk": 0}
 
@@ -222,8 +221,20 @@ def play_driver(stage: Stage) -> None:
     eventually(lambda: has_run(10**9), 300)
     attempts = stage.finish(name).get("attempts", 0)
     stage.expect(
-        "driver", attempts > 1 and peaks["memory"] < 1 << 30 and peaks["disk"] < 4 << 30, (attempts, peaks)
+        "driver", attempts > 1 and peaks["memory"] < 1 << 30 and peaks["disk"] < half_a_disk, (attempts, peaks)
     )
+
+
+@scenario(3, nodes=1, workers=1, disk_gib=8)
+def play_driver(stage: Stage) -> None:
+    """One coroutine awaits 4 MiB a round for 3,000 rounds, 12 GiB in all, and its node is killed."""
+    drive(stage)
+
+
+@scenario(3, nodes=1, workers=1, disk_gib=16)
+def play_roomy_driver(stage: Stage) -> None:
+    """The same, with room for twice as much history."""
+    drive(stage)
 
 
 @scenario(2, 3, 4)

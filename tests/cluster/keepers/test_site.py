@@ -160,6 +160,22 @@ class StoppedAfterSnapshotTest(SiteCase):
         self.stop_after_releases()
         self.assertEqual(self.troth("result", job), "hello\n")
 
+    def test_one_whose_variables_went_with_it_fails_by_name_and_frees_its_id(self) -> None:
+        self.up(1, *self.site.options)
+        job = self.submit_held()
+        eventually("it runs", lambda: any(each["running_at"] for each in self.job(job)["history"]))
+        self.site.back_up("snapshot")
+        self.release()
+        self.wait(job)
+        self.troth("delete", job)
+        self.troth("down")
+        self.go_on_from_snapshot()
+        self.assertRegex(self.wait(job, "failed")["error"], "(variables|environ).* every copy")
+        self.troth("delete", job)
+        self.wait(self.submit("--say", "again", options=("--id", job)))
+        self.stop_after_releases()
+        self.assertEqual(self.troth("result", job), "again\n")
+
 
 class LaggardTest(SiteCase):
     def test_a_keeper_that_knows_no_better_does_not_make_the_others_accept_a_snapshot(self) -> None:
