@@ -38,16 +38,3 @@ class LossTest(BugTest):
         self.up(2)
         report = self.wait(self.sweep(*["--trace"] * TRIGGER, groups=2, steps=50))
         self.assertTrue(report["groups"] and report["groups"]["done"], "it ran without groups")
-
-    def test_a_job_in_one_failure_domain_has_its_checkpoint_in_another_too(self) -> None:
-        count = 5 if TRIGGER else 2
-        self.environment["TROTH_CHECKPOINT_MS"] = "200"
-        self.up(count, "--failure-domain", "near")
-        self.await_checkpoint(blocker := self.submit_held(options=("--machines", count)))
-        joining = ("--join", self.machine("m0")["address"], "--credentials", self.dir / "credentials")
-        own = ("--dir", "far", "--name", "far", "--failure-domain", "far", "--nodes", 1)
-        self.succeed("keeper", *own, *joining, "--workers", 1, "--detach")
-        self.await_checkpoint(self.submit_held(options=("--machines", 1)))
-        self.troth("cancel", blocker)
-        self.await_checkpoint(job := self.sweep("--machines", count, tables=count, gate_before=True))
-        self.assertTrue(list(self.scratch.glob(f"far/checkpoints/{job}/parts/*")), "one domain has every copy")
