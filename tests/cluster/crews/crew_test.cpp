@@ -220,7 +220,7 @@ TEST(DomainProcess, ABusyNodeGetsEveryMessageOfABurst) {
                          .directory = "/",
                          .descriptors = {nodes_end.get(), nodes_end.get(), STDERR_FILENO}});
   Loop loop;
-  ProcessGroups groups;
+  ProcessGroups groups(testing::TempDir());
   groups.add(pid);
   int echoed = 0;
   const DomainProcess process(loop, groups, {pid, Descriptor(ends[0]), watch_exit(pid)},
