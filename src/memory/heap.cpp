@@ -156,7 +156,10 @@ Range Heap::take_main(std::size_t bytes, std::size_t count) {
     if (grown > blocks_.size() / 16 * 15 && stashes_hold_much()) continue;
     if (const Range range = main_store_.take(bytes, count); !range.empty()) return occupy(range, hold);
     if (stashes_hold_much()) continue;
-    if (const Range range = grow(bytes, count); !range.empty() || stashes_empty) return occupy(range, hold);
+    if (const Range range = grow(bytes, count); !range.empty()) return occupy(range, hold);
+    if (!stashes_empty) continue;
+    await_holes(hold);
+    return occupy(main_store_.take(bytes, count), hold);
   }
 }
 
@@ -188,10 +191,21 @@ void Heap::return_free_pages() {
   return_pages_over_limit(hold);
 }
 
+void Heap::await_holes(std::unique_lock<SpinLock>& hold) const {
+  while (has_holes_out_) {
+    hold.unlock();
+    sched_yield();
+    hold.lock();
+  }
+}
+
 // Each range costs a system call that interrupts every core. Small ones come by the thousand, so they leave
 // the store meanwhile, and main_lock_ is let go.
 void Heap::return_pages_over_limit(std::unique_lock<SpinLock>& hold) {
   const std::size_t limit = resident_limit_.load(std::memory_order_relaxed);
+  // Another thread's pages count as gone already, so each that lost its core would let a step more be
+  // resident.
+  if (resident_bytes() > limit) await_holes(hold);
   if (resident_bytes() <= limit) return;
   const std::size_t step = std::min(limit / 32, largest_return_bytes);
   // The kernel would otherwise fill the holes again, to make huge pages of them.
@@ -205,9 +219,11 @@ void Heap::return_pages_over_limit(std::unique_lock<SpinLock>& hold) {
   });
   futile_below_ = resident_bytes() > limit ? resident_bytes() + step : 0;
   for (auto& [hole, pages] : holes) hole = main_store_.take_ending_at(std::to_address(hole.end()) + granule);
+  has_holes_out_ = true;
   hold.unlock();
   for (const auto& [hole, pages] : holes) return_pages(pages);
   hold.lock();
+  has_holes_out_ = false;
   for (const auto& [hole, pages] : holes) main_store_.give(hole);
 }
 

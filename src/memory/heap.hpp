@@ -111,6 +111,7 @@ class Heap {
   Range grow(std::size_t bytes, std::size_t count);
   Range occupy(Range taken, std::unique_lock<SpinLock>& hold);
   void return_pages_over_limit(std::unique_lock<SpinLock>& hold);
+  void await_holes(std::unique_lock<SpinLock>& hold) const;
   bool dissolve_batches();
   void store(std::span<Range> ranges, bool small);
 
@@ -126,6 +127,7 @@ class Heap {
   std::atomic<std::size_t> grown_{0};  // how much of blocks_ has been handed out; written under main_lock_
   ReturnedPages returned_;             // guarded by main_lock_
   std::size_t futile_below_ = 0;       // resident bytes; the last search for free pages found too few
+  bool has_holes_out_ = false;         // free ranges have left the store, while their pages go back
   std::atomic<std::size_t> resident_limit_{SIZE_MAX};
 };
 

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <deque>
 #include <random>
 #include <system_error>
@@ -286,6 +287,25 @@ TEST(Heap, FreePagesGoBackToKeepItWithinItsResidentLimit) {
     }
     EXPECT_GT(fixture.heap.peak_bytes(), 36 * mib);
     for (void* const block : blocks) EXPECT_TRUE(free_stamped(fixture.cache, block));
+  }
+}
+
+TEST(Heap, AFullHeapServesItsOnlyHoleWhileThatGoesBackToTheSystem) {
+  constexpr std::size_t bytes = 512 * kib;
+  Fixture fixture(8 * mib);
+  std::vector<void*> blocks;
+  while (void* const block = fixture.cache.allocate(bytes)) blocks.push_back(block);
+  fixture.heap.set_resident_limit(mib);
+  const std::jthread returner([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fixture.heap.return_free_pages();
+  });
+  void* block = blocks.at(1);
+  for (int round = 0; round < 200; ++round) {
+    const std::size_t resident = fixture.heap.resident_bytes();
+    fixture.cache.deallocate(std::memset(block, 1, bytes), bytes);
+    while (fixture.heap.resident_bytes() >= resident) std::this_thread::yield();
+    block = fixture.cache.allocate(bytes);
+    ASSERT_NE(block, nullptr) << "in round " << round;
   }
 }
 
