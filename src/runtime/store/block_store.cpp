@@ -218,21 +218,27 @@ void BlockStore::forget_saved_unless(const std::function<bool(std::uint32_t)>& s
   for (const std::uint32_t id : gone) stubs_.forget_saved(id);
 }
 
+// It has no user until its link exists, since that may fail.
 StoreFile* BlockStore::use_saved(std::uint32_t id) {
+  const auto find = [&] {
+    const auto found = store_.saved_files.find(id);
+    return found != store_.saved_files.end() ? &*found : nullptr;
+  };
   std::unique_lock hold(store_.lock);
-  const auto found = store_.saved_files.find(id);
-  if (found == store_.saved_files.end()) return nullptr;
-  StoreFile& file = *found;
-  if (file.users++ != 0) return &file;
-  file.number = ++store_.last_number;
-  hold.unlock();
-  try {
-    domain_.attempt.disk->link(file.saved_name.data(), stubs_.file_name(file.number));
-  } catch (...) {
-    stubs_.stop_using(file);
-    throw;
+  StoreFile* file = find();
+  std::uint32_t linked = 0;
+  if (file != nullptr && file->users == 0) {
+    const auto saved_name = file->saved_name;
+    linked = ++store_.last_number;
+    hold.unlock();
+    domain_.attempt.disk->link(saved_name.data(), stubs_.file_name(linked));
+    hold.lock();
+    file = find();
   }
-  return &file;
+  if (file != nullptr && file->users++ == 0) file->number = std::exchange(linked, 0);
+  hold.unlock();
+  if (linked != 0) domain_.attempt.disk->remove(stubs_.file_name(linked));
+  return file;
 }
 
 // Gives the block a stub, if a checkpoint's file still has it.
