@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string_view>
+#include <type_traits>
 
 namespace troth::runtime {
 
@@ -9,5 +10,12 @@ namespace troth::runtime {
 // That holds for libraries that are opened later too, and for dlsym(). Code to which the name means something
 // else is left alone. Requires: no other thread is opening a library.
 void redirect_calls(void* (*choose)(std::string_view name, void* function));
+
+// For `choose`. It keeps `function` for the replacement to call.
+template <class Function>
+void* in_place_of(Function*& kept, void* function, std::type_identity_t<Function>* replacement) {
+  kept = reinterpret_cast<Function*>(function);
+  return reinterpret_cast<void*>(replacement);
+}
 
 }  // namespace troth::runtime

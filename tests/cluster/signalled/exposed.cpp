@@ -54,6 +54,14 @@ std::string wait_once(const std::string& way, const std::string& folder) {
     return stop_own_child();
   }
   if (way == "late-handler") handle_sigterm();
+  if (way == "scoped-handler") {
+    struct sigaction earlier {};
+    sigaction(SIGTERM, nullptr, &earlier);
+    handle_sigterm();
+    std::string outcome = wait_once("poll", folder);
+    sigaction(SIGTERM, &earlier, nullptr);
+    return outcome;
+  }
   if (is_open()) {
     note_run();
   } else if (way == "child") {

@@ -64,6 +64,12 @@ class SignalledTest(ClusterTest):
         self.await_death()
         self.assertEqual(self.outcome(), ("whole", True))
 
+    def test_so_does_one_that_puts_the_old_handler_back(self) -> None:
+        self.begin("scoped-handler")
+        os.killpg(self.group, signal.SIGTERM)
+        self.await_death()
+        self.assertEqual(self.outcome(), ("whole", True))
+
     def test_a_task_that_a_waiting_thread_stops_runs_again(self) -> None:
         self.begin("sigwait")
         self.signal_machine()
