@@ -127,6 +127,18 @@ task<Word> retries(Word word) {
 Word unchanged(Word word) { return word; }
 future<Word> nested(Word word) { return spawn<unchanged>(spawn<retries>(droppable, word)); }
 
+future<Word> starts_a_trial(Word word) { return spawn<tail_calls>(droppable, word); }
+future<Word> started_by_tasks(const Arguments& /*unused*/) {
+  std::vector<future<Word>> all;
+  for (Word word = 0; word < 5; ++word)
+    all.push_back(spawn<starts_a_trial>({.priority = word + 1, .pinned = true}, word));
+  return spawn<index_of>(first_of<is_three>(std::move(all)));
+}
+
+TEST(Dropping, ATaskThatReturnsATrialsFutureDoesNotKeepIt) {
+  run_under_faults(10, giving<started_by_tasks>(2));
+}
+
 TEST(Dropping, WhatATaskSpawnsGoesWithIt) { run_under_faults(20, giving<trials<tail_calls, 5>>(2)); }
 TEST(Dropping, ACoroutineIsDestroyedAndSeesNoError) { run_under_faults(20, giving<trials<retries, 5>>(2)); }
 TEST(Dropping, AnInnerScopeGoesWithTheOuter) { run_under_faults(20, giving<trials<nested, 5>>(2)); }

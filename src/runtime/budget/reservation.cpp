@@ -156,6 +156,19 @@ bool Reservation::may_take_unasked(Need need) const {
          domain_.budget.may_pass_held_tasks(need.bytes * domain_.scheduler.workers());
 }
 
+// A task that waits inside an allocation keeps its inputs. So in a job that evicts, those whose needs are
+// unknown pin only a little between them.
+bool Reservation::may_try(Task& task) {
+  if (!domain_.store.is_used.load(relaxed) || task.coroutine != nullptr || task.pins_on_wake ||
+      task.reserved_bytes != 0 || task.spec.kind == forward_kind)
+    return true;
+  const std::size_t limit = domain_.budget.limit();
+  if (domain_.budget.firm() + domain_.store.cold_bytes.load(relaxed) <= limit / 4 * 3) return true;
+  const std::size_t bytes = task.input_bytes();
+  const std::size_t others = domain_.kinds[task.spec.kind].trial_bytes.fetch_add(bytes);
+  return others == 0 || others + bytes <= limit / 8 || request(task, {Use::trial, 0});
+}
+
 bool Reservation::admit(Task& task) {
   const Budget& budget = domain_.budget;
   if (task.spec.kind == paced_kind_) {

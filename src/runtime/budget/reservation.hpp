@@ -24,6 +24,8 @@ class Reservation {
     allocated_bytes_ = locked_bytes_ = tiny_bytes_ = 0;
     out_of_patience_ = false;
     spawns_before_ = spawns_at_await_ = spawns_;
+    if (!domain_.kinds[task.spec.kind].has_ended.load(std::memory_order_relaxed) && !may_try(task))
+      return false;
     return (task.reserved_bytes == 0 && expected_bytes(task) == 0 && task.spec.kind != paced_kind_) ||
            admit(task);
   }
@@ -101,6 +103,7 @@ class Reservation {
   bool promises_pile_up(bool has_room);
   [[gnu::noinline]] void reserve_ahead(Task& task);
   [[nodiscard]] bool may_take_unasked(Need need) const;
+  [[gnu::noinline]] bool may_try(Task& task);
   bool admit(Task& task);
   bool request(Task& task, Need need);
   void give_back();

@@ -13,6 +13,8 @@ namespace {
 // Each scanner begins files of its own, so it must have a few milliseconds of work.
 constexpr std::size_t cells_each_scanner = std::size_t{64} << 10;
 constexpr std::uint64_t bytes_each_writer = std::uint64_t{8} << 20;
+// A thread's stack and buffers are outside the budget.
+constexpr std::size_t budget_each_thread = std::size_t{32} << 20;
 // A smaller file goes with its part, which saves the keeper a connection and a round trip.
 constexpr std::uint64_t least_announced_bytes = std::uint64_t{256} << 10;
 // One core in this many is taken even from busy workers, or a large machine would outrun its checkpoints.
@@ -35,6 +37,7 @@ bool has_given_way(Disk& disk, const DataFile& file) {
 
 std::size_t Saver::threads_for(std::size_t pieces) const {
   const std::uint32_t cores = domain_.cores();
+  pieces = std::min(pieces, domain_.budget.limit() / budget_each_thread);
   // Such a job needs its idle cores in bursts, which cannot wait.
   if (domain_.bindings.has_seats() && !domain_.scheduler.is_paused())
     pieces = std::min<std::size_t>(pieces, cores / seated_cores_share);

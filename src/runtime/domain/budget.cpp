@@ -23,6 +23,10 @@ constexpr std::size_t least_slack_bytes = std::size_t{2} << 20;
 // Free pages leave this much of the budget to the program's own, or a sixteenth if that is less.
 constexpr std::size_t most_program_bytes = std::size_t{4} << 20;
 constexpr std::size_t least_room_each_worker = std::size_t{1} << 20;
+// The stack and malloc arena of a worker, and of a thread that helps it to save. The first few are the
+// program's.
+constexpr std::size_t worker_bytes = 256 << 10;
+constexpr std::uint32_t uncounted_workers = 4;
 constexpr std::size_t backlog_step = 64 << 10;
 // More would keep no link busier.
 constexpr std::size_t most_backlog_bytes = std::size_t{256} << 20;
@@ -48,25 +52,31 @@ std::string why_not_evicted(const Domain& domain) {
 
 }  // namespace
 
+std::size_t Budget::beside_heap() const { return domain_.cells.resident_bytes() + threads_bytes_; }
+
+void Budget::count_threads() {
+  const std::size_t counted = std::max(domain_.scheduler.workers(), uncounted_workers) - uncounted_workers;
+  threads_bytes_ = std::min(counted * worker_bytes, limit_ / 16);
+}
+
 std::size_t Budget::used() const {
-  return domain_.heap.used_bytes() + domain_.cells.resident_bytes() + domain_.windows.resident_bytes() +
+  return domain_.heap.used_bytes() + beside_heap() + domain_.windows.resident_bytes() +
          stranded_.load(std::memory_order_relaxed) + backlog_.load(std::memory_order_relaxed);
 }
 
 std::size_t Budget::resident_limit() const {
-  const std::size_t live = domain_.heap.used_bytes() + domain_.cells.resident_bytes();
+  const std::size_t live = domain_.heap.used_bytes() + beside_heap();
   return std::max(limit_ - std::min(limit_ / 16, most_program_bytes),
                   std::min(live, limit_) + std::max(limit_ / 32, least_slack_bytes));
 }
 
 bool Budget::has_excess_pages() const {
   return stranded_.load(std::memory_order_relaxed) != 0 ||
-         domain_.heap.resident_bytes() + domain_.cells.resident_bytes() > resident_limit();
+         domain_.heap.resident_bytes() + beside_heap() > resident_limit();
 }
 
 void Budget::limit_resident_heap() {
-  domain_.heap.set_resident_limit(resident_limit() -
-                                  std::min(domain_.cells.resident_bytes() + decoded_bytes(), limit_));
+  domain_.heap.set_resident_limit(resident_limit() - std::min(beside_heap() + decoded_bytes(), limit_));
 }
 
 void Budget::reclaim() {
@@ -77,7 +87,7 @@ void Budget::reclaim() {
   const std::size_t resident = heap.resident_bytes();
   // Holes of less than a page cannot go back. If they are many, they are charged like live data.
   const std::size_t tolerated = heap.used_bytes() + std::max(limit_ / 8, 2 * least_slack_bytes);
-  const bool over = resident + domain_.cells.resident_bytes() > resident_limit();
+  const bool over = resident + beside_heap() > resident_limit();
   stranded_.store(over ? resident - std::min(resident, tolerated) : 0, std::memory_order_relaxed);
 }
 
@@ -143,6 +153,7 @@ bool Budget::is_plentiful(Need need) const {
 }
 
 bool Budget::fits(Need need) const {
+  if (need.use == Use::trial) return true;
   if (need.use == Use::send) return shipped() <= shipping_window();
   const std::size_t promised = reserved();
   const std::size_t after = firm() + promised + need.bytes;
@@ -180,6 +191,7 @@ std::size_t Budget::level_for_held() {
 
 // Small values must not take all the room that appears from an earlier large one, unless tasks pile up.
 bool Budget::has_turn(const Task& task, Use use) const {
+  if (use == Use::trial) return domain_.kinds[task.spec.kind].has_ended.load(std::memory_order_relaxed);
   if (use != Use::trickle || trickle_floor_.load(std::memory_order_relaxed) > ceiling()) return true;
   return std::ranges::none_of(std::array{Use::produce, Use::ship}, [&](Use large) {
     const TaskHeap& held = held_.at(static_cast<std::size_t>(large));
@@ -191,7 +203,7 @@ bool Budget::has_turn(const Task& task, Use use) const {
 
 bool Budget::request(ThreadContext& context, Task& task, Need need) {
   // Inputs that are fetched again take their room much later, and so always reserve it.
-  if (!task.pins_on_wake && need.use != Use::send && is_plentiful(need)) return true;
+  if (!task.pins_on_wake && need.use < Use::send && is_plentiful(need)) return true;
   task.reserved_bytes = static_cast<std::uint32_t>(std::min<std::size_t>(need.bytes, UINT32_MAX));
   TaskHeap& held = held_.at(static_cast<std::size_t>(need.use));
   const std::lock_guard hold(lock_);
@@ -214,6 +226,8 @@ bool Budget::request(ThreadContext& context, Task& task, Need need) {
 
 Task* Budget::let_go(TaskHeap& held, std::size_t index) {
   Task& task = held.remove(index);
+  if (&held == &held_.at(static_cast<std::size_t>(Use::trial)))
+    domain_.kinds[task.spec.kind].trial_bytes.store(0);
   held_count_.fetch_sub(1, std::memory_order_relaxed);
   reserved_.fetch_add(task.reserved_bytes, std::memory_order_relaxed);
   if (!task.blocked.load(std::memory_order_relaxed)) return &task;
@@ -227,7 +241,8 @@ Task* Budget::resume() {
   if (!lock_.try_lock()) return nullptr;
   const std::lock_guard hold(lock_, std::adopt_lock);
   lower_trickle_floor();
-  for (const Use use : {Use::consume, Use::send, Use::ship, Use::spawn, Use::produce, Use::trickle}) {
+  for (const Use use :
+       {Use::trial, Use::consume, Use::send, Use::ship, Use::spawn, Use::produce, Use::trickle}) {
     TaskHeap& held = held_.at(static_cast<std::size_t>(use));
     if (held.size() == 0 || !fits({use, held.at(0).reserved_bytes}) || !has_turn(held.at(0), use)) continue;
     const auto is_passed = [own = std::size_t{held.at(0).reserved_bytes}](const TaskHeap& queue) {

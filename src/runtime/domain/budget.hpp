@@ -25,7 +25,9 @@ struct Need {
     spawn,    // it produces tasks
     trickle,  // it produces only values that are too small to ask for; see Budget::follow_trickle()
     ship,     // it produces for a home in another domain; see budget/credit.hpp
-    send,     // it has made a value or a task's arguments for another domain, and needs only credit
+    // These two take no room.
+    send,   // it has made a value or a task's arguments for another domain, and needs only credit
+    trial,  // it waits until a task of its kind has shown what it needs; see Reservation::may_try()
   };
   Use use = Use::produce;
   std::size_t bytes = 0;
@@ -88,6 +90,8 @@ class Budget {
   void fail(std::size_t needed_bytes);
   [[nodiscard]] bool has_failed() const { return failed_.load(); }
 
+  // For a domain whose workers are real threads, before they start.
+  void count_threads();
   // Tells the heap how much it may keep resident, which shrinks as the table of cells grows.
   void limit_resident_heap();
   [[nodiscard]] bool has_excess_pages() const;
@@ -167,12 +171,14 @@ class Budget {
   [[nodiscard]] std::size_t trickle_ceiling() const;
   void lower_trickle_floor();
   [[nodiscard]] std::size_t shipped() const { return shipped_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t beside_heap() const;
   [[nodiscard]] std::size_t resident_limit() const;
   [[nodiscard]] bool has_turn(const Task& task, Need::Use use) const;
   Task* let_go(TaskHeap& held, std::size_t index);
 
   const std::size_t limit_;
   Domain& domain_;
+  std::size_t threads_bytes_ = 0;
   std::atomic<std::size_t> tight_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<std::size_t> trickle_floor_{0};
@@ -195,7 +201,7 @@ class Budget {
   alignas(64) SpinLock lock_;
   std::int64_t least_pile_ = 0;  // of unfinished tasks
   std::atomic<std::uint64_t> advances_{0};
-  std::array<TaskHeap, 6> held_;  // by Need::Use
+  std::array<TaskHeap, 7> held_;  // by Need::Use
 };
 
 }  // namespace troth::runtime

@@ -220,6 +220,8 @@ StallBreaker::Rank StallBreaker::rank(Task& task, Need::Use use) const {
   // A send takes no room that its receiver does not give, and frees a worker that a better task may need.
   if (use == Need::Use::send) lacks = std::min(lacks, no_steps + 1);
   const Budget& budget = domain_.budget;
+  // It takes nothing yet, but the task that it waits for may have to go on first.
+  if (use == Need::Use::trial && budget.blocked_tasks() != 0) lacks = std::max(lacks, no_steps + unread);
   // A blocked loop seems to let its result's reader run, but only makes more for its own readers.
   if (budget.blocked_tasks() != 0 && lacks != 0) {
     const std::size_t output = expected_bytes(domain_, task);
@@ -290,7 +292,7 @@ void StallBreaker::tend(Instant now) {
     if (evicts && blocked && need.use == Need::Use::produce &&
         budget.firm() + budget.reserved() + need.bytes <= budget.limit() - budget.limit() / 16)
       return true;
-    return standstill_.is_over() || ((blocked || own[1] < no_steps) && need.use != Need::Use::send &&
+    return standstill_.is_over() || ((blocked || own[1] < no_steps) && need.use < Need::Use::send &&
                                      domain_.budget.has_yielded_room_for(need.bytes));
   };
   choose(may_go) ? force_offered() : complete_a_gather();

@@ -210,6 +210,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   numa.interleave(mapping.bytes());
   Domain& domain =
       Domain::create(mapping.bytes(), attempt, launch.domain, launch.memory_bytes, clock, wakeups);
+  domain.budget.count_threads();
   const ProcessDomain process_domain(domain);
   report_crashes(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;

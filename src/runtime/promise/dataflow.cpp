@@ -138,7 +138,7 @@ void Dataflow::admit(Task& task, Epoch epoch) {
   if ((task.spec.flags & TaskSpec::group) != 0 && !is_worth_withholding(domain(), task)) [[unlikely]] {
     task.spec.flags &= ~TaskSpec::group;
   }
-  if ((task.spec.flags & (TaskSpec::duties | TaskSpec::scoped)) != 0) [[unlikely]] {
+  if ((task.spec.flags & (TaskSpec::duties | TaskSpec::scoped | TaskSpec::watched)) != 0) [[unlikely]] {
     enrol(task);
   }
   thread_.unfinished.add(1);

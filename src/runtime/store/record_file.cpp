@@ -56,7 +56,7 @@ std::exception_ptr RecordWriter::add_from(Bytes head, RecordReader& in) {
     } catch (const std::exception&) {
       return std::current_exception();
     }
-    some.resize(std::min<std::uint64_t>(in.left(), step_bytes));
+    some.resize(std::min<std::uint64_t>(in.left(), unbuffered_bytes));
   }
   in.end();
   end();
@@ -149,8 +149,8 @@ void RecordReader::read(std::span<std::byte> into) {
 }
 
 void RecordReader::end() {
-  for (std::vector<std::byte> unwanted(std::min<std::uint64_t>(left_, step_bytes)); left_ != 0;)
-    read(std::span(unwanted).first(std::min<std::uint64_t>(left_, step_bytes)));
+  for (std::vector<std::byte> unwanted(std::min<std::uint64_t>(left_, unbuffered_bytes)); left_ != 0;)
+    read(std::span(unwanted).first(std::min<std::uint64_t>(left_, unwanted.size())));
   if (fetch_word() != XXH3_64bits_digest(&checksum_)) throw Malformed("a record's checksum is wrong");
 }
 

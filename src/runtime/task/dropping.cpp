@@ -24,7 +24,8 @@ bool stop_waiting(Task& task) {
 
 bool take_if_unneeded(Task& task, bool closes_tables) {
   const Duty duty = task.spec.duty();
-  const bool is_unneeded = task.is_in_dropped_scope() || (duty != Duty::none && has_no_reader(task)) ||
+  const bool is_unneeded = task.is_in_dropped_scope() ||
+                           (task.spec.kind == forward_kind && has_no_reader(task)) ||
                            (duty == Duty::table && closes_tables);
   return is_unneeded && !task.has_begun() && stop_waiting(task);
 }

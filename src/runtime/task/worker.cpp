@@ -239,6 +239,7 @@ void Worker::prefetch_further(Task& task) {
   } else if (((task.spec.flags & TaskSpec::scoped) == 0 || !drop_if_unneeded(task)) &&
              pin_all(task, task.waiters())) {
     start(task);
+    if (auto& has_ended = domain().kinds[kind].has_ended; !has_ended.load(relaxed)) has_ended.store(true);
   }
   task_ = nullptr;
   recorder_.stop();
@@ -577,7 +578,8 @@ void Worker::forward_later(Task& task, Cell& source, Cell* scope) {
   arguments->handles()[0] = {&source, Role::input};
   TaskSpec spec = task.spec;
   spec.kind = forward_kind;
-  spec.flags = 0;
+  // If nobody reads the result, it must not keep droppable work needed.
+  spec.flags = domain().has_watched.load(relaxed) ? TaskSpec::watched : 0;
   if (scope != nullptr) {
     retain(*scope);
     arguments->handles()[1] = {scope, Role::scope};

@@ -110,6 +110,10 @@ class ManyWorkers(BudgetTest):
     def test_live_data_that_cannot_fit(self) -> None:
         self.needed_by("all_live", 8 * MIB, 100)
 
+    def test_their_stacks_count_against_the_budget(self) -> None:
+        self.needed_by("in_order", 62 * MIB, 1)
+        self.assert_fits("in_order", 60 * MIB, 1)
+
 
 class TwoWorkers(BudgetTest):
     shape = Limited(nodes=1, workers=2, transport="shm")

@@ -1,0 +1,13 @@
+# A task that returned a droppable task's future kept it needed
+
+**Found by** a model testing the core.
+
+**How it showed.** A search whose trials were started by tasks never ended.
+
+**Cause.** The runtime's task that passes the value on was in no scope, so nothing dropped it when its own result had no reader.
+
+**Fix.** On a machine that has had droppable work, it is watched as a gate is.
+
+**Test.** `Dropping.ATaskThatReturnsATrialsFutureDoesNotKeepIt`.
+
+**Cost.** An entry in a hash table for each such task there.
