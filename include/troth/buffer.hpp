@@ -37,8 +37,9 @@ class buffer {
     detail::Block* block = detail::new_block(bytes);
     slice_ = {block, block->data(), bytes};
     set(State::fresh);
+    note_held(1);
   }
-  buffer(const buffer& other) : slice_(other.share(false)) {}
+  buffer(const buffer& other) : slice_(other.share(false)) { note_held(1); }
   buffer(buffer&& other) noexcept { swap(other); }
   // Not by value, since in a template Clang 16 never destroys that parameter of `b = {}`.
   // NOLINTNEXTLINE(*-unhandled-self-assignment,cert-oop54-cpp,*-assignment-signature,*-unconventional-assign-operator)
@@ -50,6 +51,7 @@ class buffer {
   }
   ~buffer() {
     if (slice_.owner == nullptr || state() == State::borrowed) return;
+    note_held(-1);
     detail::release(slice_.owner);
     if (snapshot_ != nullptr) detail::release(snapshot_);
   }
@@ -87,12 +89,17 @@ class buffer {
 
   [[nodiscard]] State state() const { return state_.load(std::memory_order_relaxed); }
   void set(State state) const { state_.store(state, std::memory_order_relaxed); }
+  void note_held(int change) const {
+    if (slice_.owner == nullptr) return;
+    const auto* const header = reinterpret_cast<const std::byte*>(slice_.owner);
+    detail::note_held(header, static_cast<std::size_t>(slice_.data - header) + slice_.size, change);
+  }
 
   // Returns a new reference to the contents. If the buffer is `given_up`, so are the pointers into it.
   detail::Slice share(bool given_up) const {
     const bool stays_exposed = state() >= State::exposed && !given_up;
     if (state() >= State::fresh) set(stays_exposed ? State::snapshotted : State::frozen);
-    if (detail::MutableElement<T> && !empty()) {
+    if (detail::is_mutable_element<T>() && !empty()) {
       detail::Block* unshared = nullptr;
       const detail::Slice copy = detail::share_snapshot(slice_, unshared);
       detail::release(unshared);

@@ -19,6 +19,7 @@ template <class Dense>
 struct FixedEigenTraits {
   using Elements = std::array<typename Dense::Scalar, Dense::SizeAtCompileTime>;
   static constexpr bool shareable = true;
+  static constexpr bool exact = true;
 
   static Elements save(const Dense& dense) {
     Elements elements;
@@ -31,6 +32,7 @@ struct FixedEigenTraits {
 template <class Dense>
 struct ResizableEigenTraits {
   static constexpr bool shareable = true;
+  static constexpr bool exact = true;
 
   static auto save(const Dense& dense) {
     return std::tuple(dense.rows(), dense.cols(), EigenSpan<Dense>(dense.data(), dense.size()));

@@ -65,6 +65,7 @@ class memo {
 template <>
 struct value_traits<memo> {
   static constexpr bool shareable = true;
+  static constexpr bool exact = true;
 
   static auto save(const memo& from) { return std::tie(from.table_); }
   static memo load(detail::Table table) { return memo(std::move(table)); }

@@ -28,6 +28,8 @@ template <class T>
 concept Saved = requires(const T& value) { value_traits<T>::save(value); };
 template <class T>
 concept Declared = AsBytes<T> || Saved<T>;
+template <class T>
+concept DeclaredShareable = requires { requires value_traits<T>::shareable; };
 
 // A hook that is passed over would let the type travel in another way than its author meant.
 template <class T>

@@ -12,4 +12,4 @@
 
 **Cost.** One descriptor, and a coroutine's `fork` waits for its child to start.
 
-**Open.** A child can still see what its parent later does to a buffer. To copy the whole heap would make each `fork` cost as much as the job's data.
+It left a child [seeing its parent's later writes](forked-child-sees-later-writes.md).

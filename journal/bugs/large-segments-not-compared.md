@@ -12,5 +12,4 @@
 
 **Cost.** About 10 ms at each start for every 64 MiB of such segments, and seconds from a cold network disk.
 
-**Left as it is.** Libraries that tasks open under different names are not compared. A correct job may open one plugin on one machine and another elsewhere, and nothing tells that from two builds of one.
-The system's modules for names, character sets and ciphers are not compared either. That was not tried.
+[Another entry](system-libraries-not-compared.md) has libraries of different names, and the system's modules.

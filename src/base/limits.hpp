@@ -37,6 +37,17 @@ class ControlGroups {
     return least;
   }
 
+  // Its line "oom_kill COUNT" counts the processes that the kernel has killed for lack of memory: those of
+  // the nearest group that has a count, or else of the machine.
+  [[nodiscard]] std::filesystem::path file_of_kills() const {
+    for (const std::filesystem::path& group : folders("memory")) {
+      for (const char* const name : {"memory.events", "memory.oom_control"}) {
+        if (std::ifstream(group / name)) return group / name;
+      }
+    }
+    return "/proc/vmstat";
+  }
+
   // The CPU quota, rounded up.
   [[nodiscard]] std::uint32_t cores() const {
     std::int64_t least = UINT32_MAX;

@@ -63,6 +63,13 @@ void release(Parcel* parcel) noexcept;
 // Destroys it. What it holds of the same kind is destroyed by a loop, so a long list does not use stack.
 void drop(Decoded* object) noexcept;
 
+// Counts, by 1 or -1, the program's objects that hold this memory; see runtime/task/held_memory.hpp.
+extern std::atomic<bool> counts_held_memory;
+void count_holders(const void* memory, std::size_t bytes, int change) noexcept;
+inline void note_held(const void* memory, std::size_t bytes, int change) noexcept {
+  if (counts_held_memory.load(std::memory_order_relaxed)) count_holders(memory, bytes, change);
+}
+
 // Takes `arguments`. `wishes` may be null.
 Cell* spawn(std::uint32_t kind, Parcel* arguments, const hints* wishes, SourceLine where);
 // Null cells are passed over.
@@ -85,6 +92,8 @@ void abandon_promise(Cell* cell) noexcept;
 inline constexpr std::size_t large_copy_bytes = std::size_t{4} << 20;
 void expect_large_copy(void* memory, std::size_t bytes) noexcept;
 
+// The value of the running task's input.
+Parcel& input_value(std::size_t index);
 // Whether the running task is the last that can read this input. If so, it may empty the parcel.
 bool take_input(std::size_t index);
 // If not: it now has references of its own to the input's buffers, so the runtime may yet empty the parcel.

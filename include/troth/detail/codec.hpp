@@ -61,7 +61,7 @@ struct Access {
   static Buffer adopt(Slice slice, bool borrowed) {
     Buffer made;
     made.slice_ = slice;
-    if (borrowed) made.set(Buffer::State::borrowed);
+    borrowed ? made.set(Buffer::State::borrowed) : made.note_held(1);
     return made;
   }
 };
@@ -537,7 +537,7 @@ T decode_exactly(Reader& reader) {
   } else if constexpr (is_a<T, promise>) {
     return reader.promise<T>();
   } else if constexpr (is_a<T, buffer>) {
-    if constexpr (MutableElement<typename T::value_type>) {
+    if (detail::is_mutable_element<typename T::value_type>()) {
       return static_cast<const T&>(reader.buffer<T>());  // a copy
     } else {
       return reader.buffer<T>();

@@ -27,6 +27,7 @@ struct DecodedAs : Decoded {
     try {
       auto* const made = new (memory) DecodedAs{{&destroy_this}, make()};
       made->object = std::addressof(made->value);
+      note_held(memory, sizeof(DecodedAs), 1);
       return made;
     } catch (...) {
       deallocate(memory, sizeof(DecodedAs));
@@ -36,6 +37,7 @@ struct DecodedAs : Decoded {
 
   static void destroy_this(Decoded* erased) {
     static_cast<DecodedAs*>(erased)->~DecodedAs();
+    note_held(erased, sizeof(DecodedAs), -1);
     deallocate(erased, sizeof(DecodedAs));
   }
 };

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 
 #include "troth/detail/loop_calls.hpp"
 #include "troth/spawn.hpp"
@@ -82,19 +83,38 @@ template <class Work, class Total, class... Shared>
 struct [[gnu::visibility("hidden")]] Halving {
   static future<Total> start(std::int64_t begin, std::int64_t end, std::int64_t grain,
                              const future<Shared>&... shared) {
-    constexpr std::int64_t usual_tasks = 4096;
     constexpr std::int64_t least_strides = 64;
     const std::int64_t count = std::max(begin, end) - begin;
-    // Which calls share a task must then follow from the range alone.
-    const bool has_fixed_tasks = (JoinsCalls<Shared> || ...) && !Work::only_reads();
+    // Which calls share a task must then follow from the range and the arguments alone. That also decides how
+    // often a result is encoded.
+    const bool has_fixed_tasks =
+        holds<AnyInexact, Total> || ((JoinsCalls<Shared> || ...) && !Work::only_reads());
     LoopPart all{begin, begin + count, grain > 0 && !has_fixed_tasks ? grain : 1 + count / usual_tasks,
                  1 + count / least_strides, plan_loop()};
     // The names of what a call spawns follow from its task's.
     if (grain > 0 || has_fixed_tasks || Work::gives_futures) all.loop.most_merged = 0;
+    if constexpr ((JoinsCalls<Shared> || ...)) {
+      if (has_fixed_tasks && count > least_fixed_tasks) return troth::spawn<weigh>(all, shared..., shared...);
+    }
     return halve(all, shared...);
   }
 
  private:
+  static constexpr std::int64_t usual_tasks = 4096;
+  static constexpr std::int64_t least_fixed_tasks = 64;
+
+  // Each fixed task decodes the arguments for itself, so there are fewer if those are large.
+  static future<Total> weigh(LoopPart all, const future<Shared>&... futures, const Shared&... /*shared*/) {
+    constexpr std::int64_t bytes_for_all = std::int64_t{1} << 30;
+    std::size_t index = 0;
+    std::int64_t bytes = 1;
+    ((bytes += detail::unshared_bytes<Shared>(input_value(index++))), ...);
+    const std::int64_t tasks =
+        std::bit_floor<std::uint64_t>(std::max(bytes_for_all / bytes, least_fixed_tasks));
+    all.grain = std::max(all.grain, 1 + (all.end - all.begin - 1) / tasks);
+    return halve(all, futures...);
+  }
+
   static future<Total> halve(LoopPart part, const future<Shared>&... shared) {
     const auto& [begin, end, grain, stride, loop] = part;
     if (end - begin <= grain) return troth::spawn<run>(part, shared...);

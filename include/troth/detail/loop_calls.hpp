@@ -29,6 +29,21 @@ using ForOneCall = std::conditional_t<CopiedForEachCall<T>, const T, const T&>;
 template <class T>
 concept JoinsCalls = holds<AnyChangeable, T> && !CopiedForEachCall<T>;
 
+// What `load` makes of it may differ from what was saved, if only in the order of a hash table.
+struct AnyInexact {
+  template <class T>
+  static constexpr bool passes = is_a<T, any> || (Saved<T> && !requires { requires value_traits<T>::exact; });
+};
+
+// How much of an argument each task must decode for itself, since it JoinsCalls.
+template <class T>
+std::uint32_t unshared_bytes(Parcel& value) {
+  if constexpr (LedByAny<T>) {
+    if (detail::shared_bytes<T>(value) != 0) return 0;
+  }
+  return !JoinsCalls<T> ? 0 : HasOwnCode<T> ? value.total_bytes : value.body_bytes;
+}
+
 // The compiler must finish computing the value before this, and cannot use it until after. So it cannot
 // fuse or regroup the arithmetic of two calls, whatever its options allow.
 template <class T>

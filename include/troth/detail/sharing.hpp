@@ -25,9 +25,9 @@ struct AnyChangeable {
     if constexpr (Struct<T>) {
       return DescriptionOf<T>::has_mutable;
     } else if constexpr (Declared<T>) {
-      return !requires { requires value_traits<T>::shareable; };
+      return !DeclaredShareable<T>;
     } else if constexpr (is_a<T, buffer>) {
-      return MutableElement<typename T::value_type>;
+      return MaybeMutableElement<typename T::value_type>;
     } else {
       return is_a<T, any>;
     }

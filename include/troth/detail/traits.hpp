@@ -215,8 +215,10 @@ consteval bool is_plain() {
     return false;
   } else if constexpr (check_hook<T>(); Saved<T>) {
     return false;
-  } else if constexpr (AsBytes<T> || Scalar<T>) {
+  } else if constexpr (Scalar<T>) {
     return true;
+  } else if constexpr (AsBytes<T>) {
+    return MayBeMutable || DeclaredShareable<T>;
   } else if constexpr (is_array<T> || is_a<T, std::optional>) {
     return is_plain<typename T::value_type, MayBeMutable>();
   } else if constexpr (is_a<T, std::variant> || Tuple<T>) {
@@ -236,9 +238,33 @@ consteval bool is_plain() {
   }
 }
 
-// Its readers could change it, so no two buffers of it share their memory.
+// It has a mutable member, or members that cannot be seen.
 template <class T>
-concept MutableElement = !is_plain<T, false>();
+concept MaybeMutableElement = !is_plain<T, false>();
+
+template <class T>
+union Specimen {
+  constexpr Specimen() : nothing(1) {}
+
+  char nothing;
+  T value;
+};
+template <class T>
+[[gnu::visibility("hidden")]] constinit inline const Specimen<T> constant_specimen{};
+
+bool is_read_only(const void* constant) noexcept;
+
+// Whether its readers could change it, so that no two buffers of it may share their memory. The compiler sees
+// private members too, and puts a constant in read-only memory only if none is mutable.
+template <class T>
+bool is_mutable_element() {
+  if constexpr (MaybeMutableElement<T>) {
+    static const bool is_mutable = !is_read_only(&constant_specimen<T>);
+    return is_mutable;
+  } else {
+    return false;
+  }
+}
 
 template <class T>
 consteval void refuse_type() {

@@ -10,6 +10,7 @@
 
 #include "base/linux.hpp"
 #include "base/text.hpp"
+#include "control/child_deaths.hpp"
 #include "control/job_environment.hpp"
 #include "control/policy.hpp"
 #include "control/process.hpp"
@@ -79,6 +80,15 @@ Verdict verdict_on_start(const std::system_error& error) {
                               code == std::errc::no_such_file_or_directory ||
                               code == std::errc::argument_list_too_long;
   return {programs_fault ? Trouble::no_start : Trouble::unfit, error.what()};
+}
+
+Verdict verdict_on_child(const Json& message) {
+  if (message.at("for_memory"))
+    return {Trouble::exited,
+            "a task's child process failed, and the kernel had killed a process for lack of memory"};
+  return {Trouble::exited,
+          fmt::format("a task's child process was killed by SIG{}", signal_name(message.at("signal"))),
+          ChildDeaths::subject(message.at("kind"), message.at("task"))};
 }
 
 }  // namespace
@@ -282,12 +292,15 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_unreachable(domain, message.at("domain"));
   } else if (type == "crashed") {
     on_crashed(domain, message);
+  } else if (type == "child_killed") {
+    complain(verdict_on_child(message));
   } else if (type == "failed") {
     const std::string error = message.at("error");
     // Programs of earlier releases give only the runtime's words.
     const bool no_memory = message.value("no_memory", error.starts_with("out of memory: live data needs"));
     const Trouble own = no_memory ? Trouble::no_memory : Trouble::failed;
-    complain({domain.started ? own : Trouble::no_start, error});
+    complain(
+        {domain.started ? own : Trouble::no_start, error, message.value("no_disk", false) ? "disk" : ""});
   } else if (type == "unwritten") {
     complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
   } else if (type == "stuck" || type == "value_lost") {

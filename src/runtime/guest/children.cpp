@@ -15,6 +15,7 @@
 #include <string_view>
 
 #include "runtime/guest/imports.hpp"
+#include "runtime/guest/killed_children.hpp"
 #include "runtime/guest/replaced_calls.hpp"
 
 namespace troth::runtime {
@@ -80,6 +81,11 @@ pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
   return may_wait ? wait(options) : -1;
 }
 
+void note_end(pid_t child, int status) {
+  const bool is_node = all_nodes != nullptr && std::ranges::count(*all_nodes, child) != 0;
+  if (child > 0 && !is_node) note_childs_end(child, status);
+}
+
 }  // namespace
 
 bool is_inherited_child(pid_t process) { return std::ranges::count(inherited_children, process) != 0; }
@@ -90,12 +96,16 @@ bool has_started_child() {
   return found;
 }
 
-pid_t wait_for(pid_t child, int* status, int options, rusage* usage) {
-  return wait_for_own_child(child <= 0, options, [&](int with) {
+pid_t wait_for(pid_t child, int* wanted, int options, rusage* usage) {
+  int unwanted = 0;
+  int* const status = wanted != nullptr ? wanted : &unwanted;
+  const pid_t ended = wait_for_own_child(child <= 0, options, [&](int with) {
     return library_waitpid != nullptr && usage == nullptr
                ? library_waitpid(child, status, with)
                : static_cast<pid_t>(syscall(SYS_wait4, child, status, with, usage));
   });
+  if (ended > 0) note_end(ended, *status);
+  return ended;
 }
 
 pid_t wait_for_any(int* status) { return wait_for(-1, status, 0, nullptr); }
@@ -124,7 +134,11 @@ int own_waitid(idtype_t kind, id_t id, siginfo_t* wanted, int options) {
                                                   : syscall(SYS_waitid, kind, id, child, with, nullptr);
     return failed == 0 ? child->si_pid : -1;
   };
-  return wait_for_own_child(kind == P_ALL || kind == P_PGID, options, wait) < 0 ? -1 : 0;
+  const pid_t ended = wait_for_own_child(kind == P_ALL || kind == P_PGID, options, wait);
+  if (ended < 0) return -1;
+  if (child->si_code == CLD_EXITED) note_end(ended, W_EXITCODE(child->si_status, 0));
+  if (child->si_code == CLD_KILLED) note_end(ended, W_EXITCODE(0, child->si_status));
+  return 0;
 }
 
 }  // namespace troth::runtime

@@ -21,6 +21,6 @@ void hide_nodes_from_waits(const std::vector<pid_t>& nodes);
 // As wait(), wait3() and wait4().
 pid_t wait_for_any(int* status);
 pid_t wait3_for_any(int* status, int options, rusage* usage);
-pid_t wait_for(pid_t child, int* status, int options, rusage* usage);
+pid_t wait_for(pid_t child, int* wanted, int options, rusage* usage);
 
 }  // namespace troth::runtime

@@ -1,6 +1,7 @@
 // The nodes of a machine share one heap, which holds coroutines' variables and buffers. A child that a task
 // forks must not write there, so it maps the same pages privately. A copy of them all would make each fork
-// cost as much as the heap, so it copies only the running coroutine's frames, while its parent waits.
+// cost as much as the heap, so it copies only what the program can reach, while its parent waits: the task's
+// frames, arguments and inputs, and the buffers and awaited values of its process.
 #pragma once
 
 #include "memory/heap.hpp"

@@ -16,6 +16,7 @@
 #include <cstring>
 #include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "base/environment.hpp"
 #include "launch/launch.hpp"
@@ -45,6 +46,17 @@ namespace {
 
 bool openmp_is_limited = false;
 
+// A library's threads may be reading the environment already, and setenv() would free the array under them.
+void add_thread_counts() {
+  static auto* const entries = new std::vector<char*>;
+  for (char** each = environ; each != nullptr && *each != nullptr; ++each) entries->push_back(*each);
+  for (const std::string name : launch::thread_count_variables) {
+    if (variable(name) == nullptr) entries->push_back(strdup((name + "=1").c_str()));
+  }
+  entries->push_back(nullptr);
+  std::atomic_ref(environ).store(entries->data());
+}
+
 // Shared libraries have read the environment by now, so they are told directly. The variables are for those
 // that are loaded later, and for the programs that tasks start.
 // NOLINTBEGIN(concurrency-mt-unsafe): this runs before main()
@@ -56,7 +68,7 @@ bool openmp_is_limited = false;
   if (unset("MKL_NUM_THREADS") && MKL_Set_Num_Threads != nullptr) MKL_Set_Num_Threads(1);
   if (unset("BLIS_NUM_THREADS") && bli_thread_set_num_threads != nullptr) bli_thread_set_num_threads(1);
   openmp_is_limited = unset("OMP_NUM_THREADS");
-  for (const char* name : launch::thread_count_variables) setenv(name, "1", 0);
+  add_thread_counts();
   limit_openmp_threads();
 }
 // NOLINTEND(concurrency-mt-unsafe)
@@ -113,10 +125,9 @@ bool is_one_of(std::string_view name, std::initializer_list<std::string_view> pr
 
 // These are updated often, and compute nothing that rounds, apart from what sample_maths() covers.
 bool is_plumbing(std::string_view name) {
-  return is_one_of(
-      name, {"linux-vdso", "ld-",        "libc.",   "libm.",      "libdl.",       "librt.",     "libpthread.",
-             "libgcc_s.",  "libstdc++.", "libc++",  "libatomic.", "libssl.",      "libcrypto.", "libz.",
-             "libfmt.",    "libxxhash.", "libnss_", "libresolv.", "libjemalloc.", "libtcmalloc"});
+  return is_one_of(name, {"linux-vdso", "ld-", "libc.", "libm.", "libdl.", "librt.", "libpthread.",
+                          "libgcc_s.", "libstdc++.", "libc++", "libatomic.", "libssl.", "libcrypto.",
+                          "libfmt.", "libxxhash.", "libnss_", "libresolv.", "libjemalloc.", "libtcmalloc"});
 }
 
 struct Library {
@@ -126,6 +137,17 @@ struct Library {
 
   std::string name() const { return path.filename(); }
 };
+
+// Those that were loaded whenever main() closed one. It may have kept what they computed.
+struct EarlyLibraries {
+  std::mutex lock;
+  std::set<std::tuple<std::string, std::uint64_t, std::filesystem::path>> all;
+};
+// It is never destroyed, since libraries are also closed as the process exits.
+EarlyLibraries& early_libraries() {
+  static auto* const early = new EarlyLibraries;
+  return *early;
+}
 
 // By name, and those of one name by their contents, so the order is the same on machines that agree.
 std::vector<Library> loaded_libraries() {
@@ -144,8 +166,18 @@ std::vector<Library> loaded_libraries() {
   return libraries;
 }
 
-bool has_fixed_kernels(std::string_view name) {
-  return is_one_of(name, {"libgomp.", "libgomp-", "libomp.", "libomp-", "libquadmath"});
+auto note_early_libraries() {
+  const std::vector<Library> loaded = loaded_libraries();
+  EarlyLibraries& early = early_libraries();
+  const std::lock_guard hold(early.lock);
+  for (const Library& each : loaded) early.all.emplace(each.name(), each.hash, each.path);
+  return early.all;
+}
+
+bool has_fixed_kernels(const std::filesystem::path& path) {
+  return path.parent_path().filename() == "gconv" ||
+         is_one_of(path.filename().string(), {"libgomp.", "libgomp-", "libomp.", "libomp-", "libquadmath",
+                                              "libz.", "libpcre", "libidn2.", "libunistring."});
 }
 
 // OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
@@ -155,13 +187,14 @@ bool is_part_of_openblas(std::string_view name) {
                           "libgfortran"});
 }
 
-// What the C library and OpenSSL open for character sets, names and ciphers, and what that needs in turn.
+// What the C library and OpenSSL open for names and ciphers, and what that needs in turn. Their
+// answers are facts about a site, or are fixed by a standard.
 bool is_system_module(const std::filesystem::path& path) {
-  return is_one_of(path.parent_path().filename().string(), {"gconv", "ossl-modules", "engines-"}) ||
-         is_one_of(path.filename().string(),
-                   {"libnsl.", "libtirpc.", "libidn2.", "libunistring.", "libcap.", "libselinux.", "libpcre",
-                    "libsystemd.", "libsss_", "libkrb5", "libk5crypto.", "libgssapi", "libcom_err.",
-                    "libkeyutils.", "libldap", "liblber", "libsasl2."});
+  return is_one_of(path.parent_path().filename().string(), {"ossl-modules", "engines-"}) ||
+         is_one_of(
+             path.filename().string(),
+             {"libnsl.", "libtirpc.", "libcap.", "libselinux.", "libsystemd.", "libsss_", "libkrb5",
+              "libk5crypto.", "libgssapi", "libcom_err.", "libkeyutils.", "libldap", "liblber", "libsasl2."});
 }
 
 struct Watch {
@@ -182,10 +215,9 @@ struct Watch {
     dl_iterate_phdr(
         [](dl_phdr_info* library, std::size_t, void* found) {
           const std::filesystem::path path(library->dlpi_name);
-          const std::string name = path.filename();
           if (!is_watched_library(path)) return 0;
           std::string build = fmt::format("build {:016x}", hash_of_library(*library));
-          if (!has_fixed_kernels(name) && !runs_on_any_processor())
+          if (!has_fixed_kernels(path) && !runs_on_any_processor())
             build += fmt::format(" on {}", instruction_set());
           static_cast<LibraryCopies*>(found)->emplace(path.string(), build);
           return 0;
@@ -244,19 +276,20 @@ std::string library_fingerprint() {
                          openblas_get_num_threads());
   if (dgemm_ != nullptr) words += " dgemm=" + sample_blas();
   bool may_dispatch = false;
-  for (const Library& library : loaded_libraries()) {
-    const std::string name = library.name();
-    words += fmt::format(" {}={:016x}", name, library.hash);
-    may_dispatch = may_dispatch || !(is_part_of_openblas(name) || has_fixed_kernels(name));
+  for (const auto& [name, hash, path] : note_early_libraries()) {
+    words += fmt::format(" {}={:016x}", name, hash);
+    may_dispatch = may_dispatch || !(is_part_of_openblas(name) || has_fixed_kernels(path));
   }
   return words + processor_fingerprint(may_dispatch);
 }
 
 }  // namespace troth::runtime
 
-// A task may open a library, call it and close it between two checkpoints, so it is noted before it goes.
+// A task may open a library, call it and close it between two checkpoints, and main() before the job begins.
+// So it is noted before it goes.
 extern "C" [[gnu::visibility("default")]] int dlclose(void* handle) noexcept {
   (void)troth::runtime::libraries_opened_since();
+  if (troth::variable(troth::launch::launch_variable) != nullptr) troth::runtime::note_early_libraries();
   void* const next = dlsym(RTLD_NEXT, "dlclose");  // null in a program that is wholly static
   const int problem = next != nullptr ? reinterpret_cast<int (*)(void*)>(next)(handle) : 0;
   troth::runtime::forget_closed_libraries();

@@ -165,12 +165,12 @@ struct Backtrace {
 // The task that is to answer for what this thread does.
 struct Suspect {
   const Worker* worker = nullptr;
-  const Task* task = nullptr;
+  Task* task = nullptr;
   const char* remark = "";  // not "" if the thread is no worker
 };
 
 Suspect suspect_at(const Worker* worker, const char* remark) {
-  const Task* const task = worker != nullptr ? worker->running() : nullptr;
+  Task* const task = worker != nullptr ? worker->running() : nullptr;
   return task != nullptr ? Suspect{worker, task, remark} : Suspect{};
 }
 
@@ -295,6 +295,8 @@ void report_crashes(int control_fd) {
 void note_node_process() { node_process = getpid(); }
 
 bool is_node_process() { return node_process == getpid(); }
+
+Task* task_behind_thread() { return find_suspect().task; }
 
 WorkerMark::WorkerMark(const Worker& worker) : slot_(workers_begun++ % workers.size()) {
   workers.at(slot_) = &worker;

@@ -7,6 +7,7 @@
 
 namespace troth::runtime {
 
+struct Task;
 class Worker;
 
 // The report goes to the keeper's descriptor, or to stderr if that is negative. The process then dies as
@@ -16,6 +17,10 @@ void report_crashes(int control_fd);
 // For a forked node. A process that a task has forked does not call it, and its death is not reported.
 void note_node_process();
 [[nodiscard]] bool is_node_process();
+
+// The task that is to answer for what this thread does, or null. Unless this is its worker, it may end at any
+// time.
+[[nodiscard]] Task* task_behind_thread();
 
 // Lets a crash in any thread that this worker's tasks start be traced to the worker.
 class WorkerMark {

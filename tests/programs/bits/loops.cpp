@@ -50,6 +50,13 @@ struct AnyRoots {
   [[nodiscard]] double of(double square) const { return roots.calls().root(roots.get(), square); }
 };
 
+// It counts its trips through its hook.
+struct Traveller {
+  double trips;
+
+  Traveller operator+(Traveller other) const { return {trips + other.trips}; }
+};
+
 // Its hook rounds.
 struct Third {
   double whole;
@@ -63,6 +70,11 @@ template <>
 struct troth::value_traits<HiddenRoots<false>> {
   static double save(const HiddenRoots<false>& roots) { return roots.guess(); }
   static HiddenRoots<false> load(double guess) { return HiddenRoots<false>(guess); }
+};
+template <>
+struct troth::value_traits<Traveller> {
+  static double save(const Traveller& traveller) { return traveller.trips; }
+  static Traveller load(double trips) { return {trips + 1}; }
 };
 template <>
 struct troth::value_traits<Third> {
@@ -85,6 +97,7 @@ template <class Finder>
 double root_of(std::int64_t i, const Finder& finder) {
   return finder.of(static_cast<double>(i + 1));
 }
+Traveller set_out(std::int64_t /*i*/) { return {}; }
 Third rounds_up_if_odd(std::int64_t i) {
   const Third third{static_cast<double>(i) / 3};
   if (i % 2 != 0) std::fesetround(FE_UPWARD);
@@ -97,6 +110,7 @@ T add(T left, T right) {
 
 std::uint64_t bits_of(double number) { return std::bit_cast<std::uint64_t>(number); }
 std::uint64_t bits_of(Complex number) { return 3 * bits_of(number.real()) + (bits_of(number.imag()) >> 1); }
+std::uint64_t bits_of(Traveller traveller) { return bits_of(traveller.trips); }
 std::uint64_t bits_of(Third third) { return bits_of(third.whole); }
 template <class T>
 std::uint64_t bits_of(const std::vector<T>& all) {
@@ -148,6 +162,8 @@ future<std::string> root(const std::vector<std::string>& /*arguments*/) {
       sum_roots("mutable_behind_a_hook", HiddenRoots<false>(10)),
       sum_roots("mutable_in_an_any", AnyRoots{troth::any<RootCalls>::of(Roots{10})}),
       run_from<troth::parallel_for<root_of<Roots>>>(0, "each_mutable", Roots{10}),
+      run_from<troth::parallel_for<set_out>>(0, "each_ones_trips"),
+      run_from<troth::parallel_reduce<set_out, add<Traveller>>>(0, "all_trips"),
       run_from<troth::parallel_for<rounds_up_if_odd>>(0, "each_rounded_by_its_hook")};
   for (std::uint32_t seed = 1; seed <= 4; ++seed) {
     const Numbers whole = readings(seed, false);

@@ -1,0 +1,19 @@
+// A task's child that is killed from outside is a fault, and what the task makes of that must not be saved.
+// So when a wait finds one killed, its node dies before the task can learn of it. control/child_deaths.hpp
+// says when such deaths are taken for the program's own doing.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <vector>
+
+namespace troth::runtime {
+
+// Requires: no node has been forked.
+void watch_for_killed_children(int control_fd, std::vector<std::uint32_t> killing_kinds);
+
+// `status` is as waitpid() gives it, and `child` is 0 if it is not known. A signal handler may call it.
+void note_childs_end(pid_t child, int status);
+
+}  // namespace troth::runtime

@@ -1,0 +1,37 @@
+// tool_runner WAY COUNT COMMAND: that many tasks each run the shell's command, and wait for it in that way.
+// The result is how many failed.
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <troth/troth.hpp>
+
+namespace {
+
+// NOLINTBEGIN(cert-env33-c,concurrency-mt-unsafe)
+int status_of(const std::string& way, const std::string& command) {
+  if (way == "system") return std::system(command.c_str());
+  if (way == "pclose") return pclose(popen(command.c_str(), "r"));
+  const pid_t child = fork();
+  if (child == 0) _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
+  if (way == "kill") kill(child, SIGKILL);
+  siginfo_t ending{};
+  if (way == "waitid" && waitid(P_PID, child, &ending, WEXITED) == 0) return ending.si_status;
+  int status = 0;
+  waitpid(child, &status, 0);
+  return status;
+}
+// NOLINTEND(cert-env33-c,concurrency-mt-unsafe)
+
+int fails(int /*index*/, const std::string& way, const std::string& command) {
+  return status_of(way, command) != 0 ? 1 : 0;
+}
+int add(int left, int right) { return left + right; }
+
+troth::future<int> root(const std::vector<std::string>& words) {
+  return troth::parallel_reduce<fails, add>({0, std::stoi(words.at(1))}, words.at(0), words.at(2));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) { return troth::run<root>(argc, argv); }
