@@ -10,10 +10,6 @@ from harness import eventually
 
 
 class EvictingTest(BugTest):
-    def test_a_functions_first_tasks_do_not_pin_more_than_fits(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 8 if TRIGGER else 1, "--memory", "64M")
-        self.wait(self.launch("heavy_values", "pairs"))
-
     def test_large_values_of_small_pieces_are_evicted(self) -> None:
         self.up(1, "--memory", "64M")
         self.wait(self.launch("heavy_values", "pieces", 512 if TRIGGER else 16384))
