@@ -20,7 +20,7 @@
 - **Fix.** A command reserves its generation on most of the machines that are up before it makes its set. So two cannot begin on two sides, and a later one outranks what an earlier one left anywhere.
 - **Test.** tests/keepers/test_cut_off.py, `CutRekeyTest`.
 - **Cost.** One more call and a synced write on each keeper. `--force` is refused if half of the machines that are up cannot be reached.
-- **Left.** Two can tie if every machine with the reservation is lost before the next command.
+- **Later.** Two [could still tie](rekeys-tied.md) if every machine with the reservation was lost before the next command.
 
 ## An unfinished change that was forced on a minority
 

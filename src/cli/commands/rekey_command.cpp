@@ -136,7 +136,9 @@ std::uint64_t claim_all(Claimant& claimant, const keeper::Tls& tls, const Json& 
   // Rivals meet at the first, so that one wins.
   if (!machines.empty()) claim(Json::array({machines.front()}), Json::object());
   require_enough(claim(machines, Json::object()));
-  const std::uint64_t generation = std::max(after, claimant.generation()) + 1;
+  // The clock puts it after a change of which no keeper that answers has heard.
+  const auto by_clock = static_cast<std::uint64_t>(keeper::unix_seconds() * 1000);
+  const std::uint64_t generation = std::max({after, claimant.generation(), by_clock}) + 1;
   require_enough(claim(machines, {{"generation", generation}}));
   return generation;
 }

@@ -157,6 +157,21 @@ class RivalTest(RekeyCase):
         self.assertEqual(len(self.authorities()), 1)
         self.troth("ready", "--machines", count, "--timeout", 40)
 
+    def test_a_change_outranks_an_earlier_one_of_which_no_keeper_knows(self) -> None:
+        def rekey() -> int:
+            self.troth("up", "--restored")
+            self.troth("rekey")
+            self.troth("down")
+            return int((self.dir / "credentials/lineage").read_text().split()[1])
+
+        self.up()
+        self.troth("down")
+        backup = shutil.copytree(self.dir, self.scratch / "backup", symlinks=True)
+        earlier = rekey()
+        shutil.rmtree(self.dir)
+        backup.rename(self.dir)
+        self.assertGreater(rekey(), earlier)
+
     def test_commands_on_every_machine_at_once_leave_one_set_and_can_all_be_repeated(self) -> None:
         self.up(3)
         folders = [self.folder(name) for name in ("m0", "m1", "m2")]
