@@ -14,7 +14,16 @@
 - **Cost.** A synced write when a keeper starts. Up to two more requests, from a folder in which no lock shows. `--connect` is needed for a shared folder that is mounted at another path and whose locks do not show.
   So it is for a stopped keeper's folder that was restored, was moved to another disk, or is an earlier version's that the cluster cannot place.
 - **Left.** While a machine is off, an image of its whole disk that is started with its address is that machine, restored from a backup. It catches up as any old disk does, so no promise is broken.
-  A backup of an earlier version's folder passes if it is at the original's path on another network file system.
+
+## An earlier version's backup on another network file system
+
+- **Found by** the project's own documents.
+- **Showed as** a `cp -a` copy at the original's path that commanded the running cluster. A test demanded just that, since its stand-in for a shared folder was such a copy.
+- **Cause.** e7665cb noted no inodes, so a folder that might be shared was believed.
+- **Fix.** Such a folder is believed only on its keeper's host. Elsewhere the command asks for `--connect`.
+- **Test.** tests/cluster/keepers/test_own_folder.py, `test_an_earlier_versions_folder_serves_only_on_its_own_host`.
+- **Weighed.** The files' change times tell most copies, but not a storage system's own, and they depend on two clocks.
+- **Cost.** A login node on which the keeper's lock does not show needs `--connect`, until that keeper has started under a later version. A refusal is the lesser harm than a deletion.
 
 ## A copy made of hard links
 

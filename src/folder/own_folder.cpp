@@ -168,7 +168,7 @@ bool seems_own_folder(const fs::path& dir, const std::string& address, const fs:
   const Place now = place_of(dir);
   const Place then = noted_place(dir);
   if (std::error_code absent; then.lock_inode == 0)
-    return fs::equivalent(dir, last_path, absent) && (!now.on_hosts_disk || is_of_this_host(address));
+    return fs::equivalent(dir, last_path, absent) && is_of_this_host(address);
   if (now.folder_inode != then.folder_inode || now.lock_inode != then.lock_inode) return false;
   // Of two hosts that share a folder, only one can have it on a disk of its own.
   return !(now.on_hosts_disk && then.on_hosts_disk) || now.host_boot == then.host_boot ||

@@ -37,7 +37,7 @@ void sign_lock(const Descriptor& lock, const fs::path& dir);
 
 // Whether `dir` is the very folder that its keeper last ran in, as far as can be told without that keeper,
 // which listened at `address`. Earlier versions noted nothing, so theirs must be at its `last_path`,
-// and on that host or a file system that it may share.
+// and on that host.
 // Requires: this process does not hold the lock.
 [[nodiscard]] bool seems_own_folder(const fs::path& dir, const std::string& address,
                                     const fs::path& last_path);

@@ -31,7 +31,7 @@ class OwnFolderTest(IsolatedCase):
         self.assertIn("may be a copy", self.status_after_a_boot("m2"))
         self.assertEqual(self.status_after_a_boot("m1"), "")
 
-    def test_an_earlier_versions_folder_serves_on_another_host_only_if_it_may_be_shared(self) -> None:
+    def test_an_earlier_versions_folder_serves_only_on_its_own_host(self) -> None:
         self.up_apart(3)
         self.lose_m1()
         own = self.folder("m1")
@@ -42,7 +42,8 @@ class OwnFolderTest(IsolatedCase):
         shell(f"mount -t ramfs shared {own}")
         self.addCleanup(shell, f"umount --lazy {own}")
         shell(f"cp -a {self.scratch / 'files'}/. {own}")
-        self.assertEqual(self.status_after_a_boot("m2"), "")
+        self.assertIn("may be a copy", self.status_after_a_boot("m2"))
+        self.assertEqual(self.status_after_a_boot("m1"), "")
 
 
 if __name__ == "__main__":
