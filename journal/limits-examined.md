@@ -1,16 +1,19 @@
 # Limits of the catalog and of security that were examined and left
 
-These were weighed by reading, except where a test is named. None was mended.
+Each needs one answer for two histories that look the same, or breaks no promise.
 
 ## No machine can tell
 
 | Limit | Why |
 |---|---|
-| An image of a whole disk starts unasked | It has every byte, inode and time of its original. All that differs is outside the disk, such as the address or the hardware, and that differs too when a volume moves to another host, which must start. |
-| Two clusters of 0.2.0 with the same credentials, names, addresses and files | The stray machine's disk is the very disk that the right one could have. [Its files are kept](bugs/upgraded-clusters-confused.md). |
-| An earlier version's backup at the same path on another network file system | With its keeper down, nothing that those versions wrote tells it from the shared folder itself. One start under a later version ends this. |
-| Logs that are cut short, and restored holders that answer without a later one's writes | [The disks are those of a history in which the write never happened](catalog-limits.md). A sector of zeros is what a crash leaves of a write that was not synced. |
-| A restart waits for every holder, two of three wiped holders wait for `forget`, and a new machine waits for its `--join` | [The same page](catalog-limits.md) has the two histories for each. Going on would trade a wait for a silent loss. |
+| An image of a whole disk starts unasked | It has every byte, inode and time of its original. All that differs is outside the disk, such as the address or the hardware, and that differs too when a volume moves to another host, which must start. It is refused while its original answers at the last address. |
+| Restored holders answer without a later one's writes | [The disks are those of a history in which the write never happened](catalog-limits.md). `--restored` does not help: the backup of a cluster that never grew is given it too, and must open. |
+| A restart waits for every holder | [The same page](catalog-limits.md) has the two histories, and `test_an_old_disk_and_a_laggard_cannot_outvote_the_only_copy` is the one that must wait. A mark of a clean stop would not do: A and B open on theirs and write, B is restored to its marked disk, and B and C open without the write. Four of five holders could outlive one old disk, where all five outlive two. |
+| Two of three wiped holders wait for `forget` | The two may have confirmed a write that the third never saw. |
+| A new machine waits for its `--join`, and so does one that returns at a new address after all that it knew have left | Neither side knows an address of the other, so no message can be sent. |
+| A first machine that an earlier version forgot is not called | No disk has its address. |
+| A keeper that gets almost no CPU is given up | In six runs of six of its open test, the keeper had sent no heartbeat and finished no handshake. A machine that is stopped for good looks the same, and G8 forbids waiting for that. Any patience has a starvation that outlasts it. The cost is time only. |
+| After an upgrade from e7665cb, commands refuse the folder of a keeper that has yet to start | [It has the bytes of its backup](bugs/backup-reaches-the-original.md), and the refusal names the way on. |
 
 ## Nothing is lost
 
@@ -22,10 +25,15 @@ Comparing positions would also stall a cluster for one old disk, since a write t
 
 | Limit | What it would take |
 |---|---|
-| A member with a damaged revision may answer with old records until it is replaced | Every read from two members. Writes are already [outvoted](bugs/running-member-outvoted.md). A site's etcd shows Troth no members to compare. |
-| An old page in a stopped member's database, when no other log is as new | A whole log, which etcd does not keep |
-| `delete` while other files fill the holders' disks | Room that is reserved for the catalog on each, and for etcd's next log. Deleting the files first would be deleting on no record. |
-| Whoever can take over a listed address gets the keys of a `rekey` | [A certificate for each machine](rekey-recipients.md). Nothing helps against a process that a thief has left behind. |
+| Two clusters of 0.2.0 with `--ports` can be confused, and such a holder with no files stays out | Comparing the stray's stopped catalog with the running one. That needs an etcd to read it before the keeper has joined, and settles nothing if they have no job in common. |
+| `delete` after holders restart on disks that other files fill | 160 MiB reserved on each, for etcd to read the old log and begin a new one |
+| A link that turns lossy is not always left out in 25 s, and a job beside a thin coordinator can take a minute | Fewer or shorter [checks](bugs/thin-links-stall.md), which would put out more sound machines. In 16 runs of 16 on a loaded host, the lossy one was left out in time. |
+
+## `rekey` against a thief who has a listed address
+
+Whoever has the old credentials can run a program on every machine, and so read any secret that a keeper has. A [certificate for each machine](rekey-recipients.md) would be stolen too.
+So nothing that is said over the network tells the thief from the keeper whose address it took. Delivery over ssh would, but that thief can as well leave a process that reads the new set from the disk.
+Only reinstalling helps, as the manual says.
 
 ## No promise is broken
 
@@ -34,5 +42,5 @@ Comparing positions would also stall a cluster for one old disk, since a write t
 | One credential has every right | A cluster is one account's. Whoever may submit a job may run anything as that account, so lesser rights would protect nothing. |
 | A site's etcd must have its roles off | It is used only when named, and its clients are those that the site admits. The values of variables are no longer in it. Arguments are, and such a client can change any job, so name only an etcd whose clients you trust. |
 | A stopped dashboard's port, if the browser's warning is accepted | No code of ours runs in that exchange. The manual says how to trust the certificate and so have no warnings. |
-| etcd does not check a peer's address behind a translated one | The check cannot pass there. Any holder of the cluster's keys can issue a certificate for any address, so it adds nothing. |
+| etcd does not check a peer's address | The check cannot pass behind a translated address, or on a machine that dials from another interface, so it is off for every member. Any holder of the cluster's keys can issue a certificate for any address, so it adds nothing. |
 | The StarPU benchmark's ports | They are another program's, and are open only while that benchmark runs. |

@@ -117,6 +117,21 @@ void require_sound(bool holds) {
   if (!holds) throw std::out_of_range("etcd's database is damaged");
 }
 
+std::set<std::string> keys_in(std::string_view entry) {
+  constexpr std::uint64_t entry_kind = 1;
+  constexpr std::uint64_t entry_request = 4;
+  std::set<std::string> keys;
+  if (Fields(entry).number(entry_kind) != 0) return keys;  // it changes the members
+  const Fields outer = Fields(entry).message(entry_request).message(request_transaction);
+  for (const std::string_view step :
+       outer.message(on_success).message(step_transaction).repeated(on_success)) {
+    for (const auto kind : {step_put, step_deletion})
+      keys.emplace(Fields(step).message(kind).bytes(write_key));
+  }
+  keys.erase("");
+  return keys;
+}
+
 void check_history(const History& history, const std::filesystem::path& data_dir, bool may_be_bare) {
   check_shared_keys(history.changes, may_be_bare);
   check_against_log(replay(history), history.applied, data_dir);

@@ -6,6 +6,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -29,5 +31,8 @@ void check_history(const History& history, const std::filesystem::path& data_dir
 
 // The same, unless `holds`.
 void require_sound(bool holds);
+
+// The keys that an entry of the log writes or deletes if its conditions hold.
+[[nodiscard]] std::set<std::string> keys_in(std::string_view entry);
 
 }  // namespace troth::catalog

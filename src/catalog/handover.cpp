@@ -6,6 +6,7 @@
 #include <future>
 
 #include "catalog/checked_value.hpp"
+#include "catalog/etcd_history.hpp"
 #include "catalog/fork.hpp"
 #include "catalog/replica.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration step_limit = 10s;
 constexpr Duration fetch_limit = 30s;
+constexpr std::uint64_t most_entries_behind = 256;  // for a copy to be compared with the newest
 
 // On top of those, since a limit that a large catalog cannot meet would fail in the same way for ever.
 Duration time_to_send(std::uintmax_t bytes) {
@@ -81,7 +83,7 @@ void fill_in(Copy& copy, const Copy& other) {
 }
 
 // Damage to the structure of etcd's database can hide a write or a deletion, and no checksum shows that. But
-// `copies` came from equal logs, so each key is given the state that most have; among equals, the latest.
+// `copies` are all as of one log, so each key is given the state that most have; among equals, the latest.
 void settle_differences(Copy& copy, const std::vector<Copy>& copies) {
   std::map<std::string, std::map<Version, std::size_t>> votes;
   for (const Copy& each : copies) {
@@ -105,6 +107,41 @@ void settle_differences(Copy& copy, const std::vector<Copy>& copies) {
   }
 }
 
+// Whether the log of `other` is the start of that of `chosen`, or all of it, and neither database is further.
+bool can_vote(const Inventory& other, const Inventory& chosen) {
+  return other.era == chosen.era && other.position.first == chosen.position.first &&
+         std::max({other.position.second, other.applied, chosen.applied}) <= chosen.position.second &&
+         chosen.position.second - other.position.second <= (chosen.layout.etcd ? most_entries_behind : 0) &&
+         !chosen.cut_short && !other.cut_short;
+}
+
+// Gives `lagging` the state that `newest` has of each key that the entries which it lacks name. Returns false
+// if those cannot be read.
+bool catch_up(Table& lagging, std::uint64_t last_index, const Copy& newest, const Inventory& source,
+              Peers& peers) {
+  std::set<std::uint64_t> lacking;
+  while (last_index < source.position.second) lacking.insert(++last_index);
+  if (lacking.empty()) return true;
+  const auto entries =
+      peers.ask(source.offer, "entries_at", lacking, now() + step_limit + time_to_send(source.bytes))
+          .value.value_or(json::array())
+          .get<LogEntries>();
+  std::set<std::string> keys;
+  for (const auto& [index, entry] : entries) {
+    lacking.erase(index);
+    keys.merge(keys_in(entry));
+  }
+  const std::string prefix = newest.layout.token + "/" + records_folder;
+  for (const std::string& whole : keys) {
+    if (!whole.starts_with(prefix)) continue;
+    const std::string key = whole.substr(prefix.size());
+    lagging.records.erase(key);
+    if (const auto found = newest.table.records.find(key); found != newest.table.records.end())
+      lagging.records.insert(*found);
+  }
+  return lacking.empty();
+}
+
 // Goes on to an older copy only when every newer one was doubted and has failed again.
 Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridden) {
   std::erase_if(sealed, [](const Inventory& each) { return each.era == 0; });
@@ -126,18 +163,18 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
   const auto whole_copies_like = [&](const Inventory& chosen, const Copy& copy) {
     std::vector<Copy> copies{copy};
     for (const Inventory& other : sealed) {
-      // The database of a damaged log may be ahead of it.
-      if (&other == &chosen || other.progress() != chosen.progress() || chosen.cut_short || other.cut_short ||
-          !fetch(other).value)
-        continue;
+      if (&other == &chosen || !can_vote(other, chosen) || !fetch(other).value) continue;
       auto theirs = fetch(other).value->get<Copy>();
-      if (theirs.damaged.empty() && theirs.layout.token == copy.layout.token)
+      // One that stopped before the era opened gives the records that it was to load, or none.
+      const bool is_of_its_log = other.position == chosen.position || theirs.layout.revision > 0;
+      if (theirs.damaged.empty() && theirs.layout.token == copy.layout.token && is_of_its_log &&
+          catch_up(theirs.table, other.position.second, copy, chosen, peers))
         copies.push_back(std::move(theirs));
     }
     return copies;
   };
   for (const Inventory& each : sealed) {
-    if (each.progress() == sealed.front().progress()) begin_fetch(each);
+    if (each.progress() == sealed.front().progress() || can_vote(each, sealed.front())) begin_fetch(each);
   }
   std::optional<std::pair<Inventory, Answer>> awaited;
   std::optional<Fetched> incomplete;

@@ -13,7 +13,8 @@ constexpr Duration suspicion_limit = 1s;
 constexpr Duration reprieve = 2s;  // besides that, to work under a new leader and say so
 // Less than Peers::holder_silence, since TCP keeps a link silent for a while after it has mended.
 constexpr Duration doubtful_silence = 1s;
-constexpr Duration recruiting_pause = 2s;                    // for one machine, in case its etcd cannot run
+constexpr Duration recruiting_pause = 2s;  // for one machine, in case its etcd cannot run
+constexpr Duration preference_pause = 30s;
 constexpr std::size_t batch_bytes = std::size_t{128} << 10;  // heartbeats wait behind each
 constexpr std::string_view url_scheme = "https://";
 
@@ -263,12 +264,26 @@ bool Healer::remove_leaving(const Layout& layout, const Members& members) {
   return true;
 }
 
+void Healer::prefer_other_domains(std::vector<View>& candidates, const Layout& layout) const {
+  std::multiset<std::string> held;
+  for (const Holder& holder : layout.holders) {
+    const std::optional<View> view = peers_.view_of(holder.machine, Peers::other_silence);
+    if (view && !view->leaving && !view->failure_domain.empty()) held.insert(view->failure_domain);
+  }
+  std::ranges::stable_sort(candidates, {}, [&, suggested = peers_.suggested().joins](const View& view) {
+    // One that was recruited a moment ago has failed, and must not keep the others from their turns.
+    if (now() - recruited_.at(view.offer.machine) < preference_pause) return held.size();
+    return view.offer.machine == suggested ? 0 : held.count(view.failure_domain);
+  });
+}
+
 bool Healer::recruit(Layout& layout) {
   std::vector<View> candidates = peers_.outsiders(layout);
   std::erase_if(candidates, [&](const View& view) {
     return !view.has_etcd || now() - recruited_[view.offer.machine] < recruiting_pause;
   });
   std::ranges::stable_sort(candidates, {}, [&](const View& view) { return recruited_[view.offer.machine]; });
+  prefer_other_domains(candidates, layout);
   const std::vector<Holder> chosen = newcomers_among(candidates, layout);
   if (chosen.empty()) return false;
 

@@ -38,6 +38,7 @@ class Healer {
   [[nodiscard]] bool is_leaving(const Holder& holder) const;
   [[nodiscard]] std::vector<Holder> newcomers_among(const std::vector<View>& candidates,
                                                     const Layout& layout) const;
+  void prefer_other_domains(std::vector<View>& candidates, const Layout& layout) const;
   [[nodiscard]] bool lost(const Holder& holder);
   [[nodiscard]] std::optional<Members> list_members();
 

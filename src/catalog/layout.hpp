@@ -140,11 +140,12 @@ struct View {
   std::string disputant;  // a machine that it has lately heard dispute the catalog
   std::string concedes;   // the token of an origin, if its copy has nothing that a fork from there lacks
   bool leaving = false;   // it will soon stop, so another machine should hold the catalog in its place
+  std::string failure_domain;
 
   bool operator==(const View&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, falters,
-                                                doubts, trouble, disputant, concedes, leaving)
+                                                doubts, trouble, disputant, concedes, leaving, failure_domain)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -31,7 +31,8 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
       client_port_(options),
       peer_port_(options),
       view_{.offer = {options.machine, "", contact, client_port_.endpoint(), peer_port_.endpoint()},
-            .has_etcd = launcher_.available()} {
+            .has_etcd = launcher_.available(),
+            .failure_domain = options.failure_domain} {
   renew_offer();
 }
 

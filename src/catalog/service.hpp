@@ -54,6 +54,7 @@ struct Options {
   std::string machine;                // unique in the cluster, and the same after a restart
   std::string address = "127.0.0.1";  // the IP address at which other machines reach this one
   std::string translated_to;          // where to listen, if that is on no interface here
+  std::string failure_domain;         // optional
   PortRange ports;
   Start start = Start::join;
 

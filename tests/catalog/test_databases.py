@@ -1,6 +1,9 @@
 """Damage that leaves the databases of members well formed."""
 
+import http.client
+import json
 import re
+import ssl
 import struct
 from pathlib import Path
 from collections.abc import Callable
@@ -20,6 +23,28 @@ def without_last_revision(database: bytes) -> bytes:
         for element in range(page + 16, keys - 32, 16):
             struct.pack_into("<I", contents, element + 4, struct.unpack_from("<I", contents, element + 4)[0] - 32)
         contents[keys - 32 : page + 4096] = contents[keys : page + 4096] + bytes(32)
+    return bytes(contents)
+
+
+def without_record(database: bytes, key: bytes) -> bytes:
+    """As if each page that has `key` were from a time when it did not."""
+    contents = bytearray(database)
+    for page in range(0, len(contents), 4096):
+        flags, count = struct.unpack_from("<HH", contents, page + 8)
+        if flags != 2 or key not in contents[page : page + 4096]:
+            continue
+        entries = []
+        for element in range(page + 16, page + 16 * (count + 1), 16):
+            kind, offset, key_bytes, value_bytes = struct.unpack_from("<IIII", contents, element)
+            entry = contents[element + offset :][: key_bytes + value_bytes]
+            if kind != 0 or key not in entry:
+                entries.append((kind, key_bytes, entry))
+        struct.pack_into("<H", contents, page + 10, len(entries))
+        place = page + 16 * (len(entries) + 1)
+        for element, (kind, key_bytes, entry) in zip(range(page + 16, place, 16), entries):
+            struct.pack_into("<IIII", contents, element, kind, place - element, key_bytes, len(entry) - key_bytes)
+            contents[place : place + len(entry)] = entry
+            place += len(entry)
     return bytes(contents)
 
 
@@ -112,3 +137,35 @@ class WellFormedDamage(ClusterTest):
         for number in range(3):
             self.write({"job b": str(number)})
         self.assert_outlives(without_last_revision)
+
+    def compact(self, key: str) -> None:
+        """Drops the history before the write of `key`, as etcd would within a minute."""
+        words = Path(f"/proc/{self.machines[0].etcd_pids()[0]}/cmdline").read_text().split("\0")
+        flags = dict(word.partition("=")[::2] for word in words)
+        context = ssl.create_default_context(cafile=flags["--trusted-ca-file"])
+        context.load_cert_chain(flags["--cert-file"], flags["--key-file"])
+        etcd = http.client.HTTPSConnection(flags["--listen-client-urls"].removeprefix("https://"), context=context)
+        self.addCleanup(etcd.close)
+        revision = self.machines[0].list(key)["records"][0]["version"] % 2**40
+        etcd.request("POST", "/v3/kv/compaction", json.dumps({"revision": revision, "physical": True}))
+        self.assertEqual(etcd.getresponse().status, 200)
+
+    def test_an_old_page_in_the_only_database_whose_log_is_the_newest(self) -> None:
+        for key in ("job a", "job b"):
+            self.write({key: "x" * 600})
+        self.compact("job b")
+        self.write({"job b": None, "job c": "last"})
+        before = self.records()
+        self.await_in_databases("job c")
+        for machine in self.machines[1:]:
+            machine.back_up_disk()
+        self.write({"job 0": None, "job d": "later"})
+        self.await_in_databases("job d")
+        self.kill_all()
+        database = next(self.machines[0].dir.glob("etcd-*/member/snap/db"))
+        database.write_bytes(without_record(database.read_bytes(), b"/job a"))
+        for machine in self.machines[1:]:
+            machine.restore_old_disk()
+        for machine in self.machines:
+            machine.start("resume")
+        self.assertEqual(self.records(), {"job a": before["job a"], "job c": "last", "job d": "later"})

@@ -404,6 +404,9 @@ class ReleasesTest(ReleaseCase):
         self.assert_m1_rejoins()
 
     def test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address(self) -> None:
+        self.assert_keeps_out_of_a_namesakes_cluster()
+
+    def assert_keeps_out_of_a_namesakes_cluster(self, *options: str) -> None:
         self.unpack(HERE / "0.2.0/2.tar.xz")
         ours, theirs = self.dir, self.scratch / "cluster"
         with tarfile.open(HERE / "0.2.0/3.tar.xz") as packed:
@@ -422,7 +425,7 @@ class ReleasesTest(ReleaseCase):
         self.troth("result", "short")
 
         self.dir = ours
-        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        self.succeed("keeper", "--dir", self.folder("m1"), *options, "--detach")
         log = self.folder("m1") / "keeper.log"
         met = eventually("they have met", lambda: re.search("another cluster|rejoining", log.read_text()))
         self.assertEqual(met and met[0], "another cluster", "it has joined the other cluster")

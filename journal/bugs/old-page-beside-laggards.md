@@ -1,0 +1,10 @@
+# An old page hid a record when the other logs lagged
+
+- **Found by** the project's own documents.
+- **Showed as** a record that was gone after a restart, though two of three databases had it.
+- **Cause.** Only copies with equal logs were compared. A power cut often leaves one log a write ahead, and that copy was then believed alone. Its own checks cover only the changes since the last compaction.
+- **Fix.** A copy whose log is the start of the newest votes too. It first takes the newest copy's state of each key that the entries which it lacks name.
+- **Test.** tests/catalog/test_databases.py, `test_an_old_page_in_the_only_database_whose_log_is_the_newest`. It also checks that the laggards bring back no deleted record.
+- **Weighed.** Replaying the log would serve only founders, in eras of under 128 MB of writes.
+- **Cost.** A restart reads those copies too, side by side.
+- **Left.** If every other copy is lost, of an earlier term, or over 256 entries behind, there is nothing to compare.
