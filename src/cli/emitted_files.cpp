@@ -93,8 +93,9 @@ void EmittedFiles::keep_up_with(const Json& job, const std::function<void()>& ch
 
 void EmittedFiles::write(const keeper::Letter& file) {
   if (!has_inputs_ && fs::exists((also_in_.empty() ? folder_ : also_in_) / keeper::plain_name(file.name))) {
-    outcome_.inputs = keeper::JobInputs(
-        mail_.client().call("wait", {{"job", job_.id}, {"life", job_.life}, {"inputs", true}}).at("inputs"));
+    const Json inputs =
+        mail_.client().call("wait", {{"job", job_.id}, {"life", job_.life}, {"inputs", true}}).at("inputs");
+    outcome_.inputs = inputs.is_null() ? keeper::JobInputs::unknown() : keeper::JobInputs(inputs);
     has_inputs_ = true;
   }
   const auto read = [&](const std::function<keeper::Sink()>& begin) { mail_.read(job_, file, begin); };

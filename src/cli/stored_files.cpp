@@ -1,6 +1,7 @@
 #include "cli/stored_files.hpp"
 
 #include "cli/receipts.hpp"
+#include "folder/config.hpp"
 #include "folder/emitted_file.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/letter.hpp"
@@ -72,7 +73,12 @@ class StoredFiles {
   };
 
   void add(const fs::path& folder, const fs::path& copy, bool is_named) {
-    const Json line = copy.stem() == id_ ? keeper::header_of_kept(copy) : Json();
+    Json line;
+    try {
+      if (copy.stem() == id_) line = keeper::header_of_kept(copy);
+    } catch (const std::system_error& error) {
+      remark("troth: {}\n", error.what());
+    }
     if (line.is_null() || !line.contains("name")) return;
     const std::string life = line.at("life");
     if (deleted_.contains(life) || (is_named && life != life_)) return;
@@ -110,10 +116,33 @@ std::size_t write_confirmed_files(const fs::path& dir, const keeper::JobName& na
   return files.write(files.confirmed(), out, none);
 }
 
+// Every letter has two holders, so the folder of one machine may be missing.
+bool has_every_letter(const fs::path& dir) {
+  const std::vector<fs::path> keepers = stored_keepers(dir);
+  std::set<std::string> missing;
+  for (const fs::path& folder : keepers)
+    std::ranges::move(keeper::read_addresses(folder / keeper::peers_file),
+                      std::inserter(missing, missing.end()));
+  for (const fs::path& folder : keepers) {
+    if (const std::optional<Json> settings = keeper::load_config(folder))
+      missing.erase(settings->value("last_address", ""));
+  }
+  return missing.size() < 2;
+}
+
 // An earlier release's result only counts its files.
-StoredFiles::Hashes files_of_earlier(const StoredFiles& files, keeper::Unpacked& result) {
+StoredFiles::Hashes files_of_earlier(const fs::path& dir, const StoredFiles& files,
+                                     keeper::Unpacked& result) {
   try {
     StoredFiles::Hashes hashes = files.confirmed();
+    if (hashes.size() <= result.emitted_files && !has_every_letter(dir)) {
+      result.inputs = keeper::JobInputs::unknown();
+      result.spared.emplace_back(
+          "an earlier release stored this result without the names of its emitted files, so if the cluster "
+          "was ever "
+          "restored, those here may be another run's; start the cluster, or give a folder that has every "
+          "keeper's");
+    }
     if (hashes.size() <= result.emitted_files) return hashes;
     result.spared.emplace_back(
         "some emitted files in these folders are not this result's, and it does not say which");
@@ -146,7 +175,7 @@ std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::
   if (result->emitted_files == 0) return result;
   const StoredFiles files(dir, name.id, result->life);
   const std::size_t written =
-      files.write(result->mail ? result->mail->emitted : files_of_earlier(files, *result), out, *result);
+      files.write(result->mail ? result->mail->emitted : files_of_earlier(dir, files, *result), out, *result);
   if (written < result->emitted_files) {
     result->spared.push_back(
         fmt::format("these folders have {} of job {}'s {} emitted files; start the cluster, or give a folder "

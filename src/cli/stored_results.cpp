@@ -18,6 +18,7 @@ constexpr int deepest_copy = 7;
 struct Found {
   std::map<fs::path, std::string> results;  // with their lives
   std::vector<fs::path> keepers;
+  std::vector<fs::path> unread;  // among `results`, since they may be
 };
 
 // A user may have moved one of a cluster's folders to another disk. Other links may lead anywhere.
@@ -40,7 +41,8 @@ void collect(const fs::path& folder, int depth, Found& found) {
       try {
         if (const auto life = keeper::life_of_result(entry)) found.results[entry] = *life;
       } catch (const std::system_error&) {
-        found.results[entry] = "";  // for all that is known, it is one
+        found.results[entry] = "";
+        found.unread.push_back(entry);
       }
     } else if (depth > 1 && should_enter(entry)) {
       collect(entry, depth - 1, found);
@@ -61,30 +63,35 @@ bool is_of_cluster(const fs::path& copy, const std::string& cluster, const fs::p
   return row == member.parent_path() && (row.filename() == "machines" || row.filename() == "hosts");
 }
 
-void fill_from_folders(const Found& found, const std::string& job, const keeper::Filling& filling) {
-  const std::string name = keeper::kept_name(job, filling.segment);
+std::optional<fs::path> sound_copy_of(const Found& found, const fs::path& name) {
   for (const fs::path& folder : found.keepers) {
     for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder)) {
-      if (fs::exists(node / name) && is_sound(node / name))
-        return keeper::read_chunks(node / name, filling.sink());
+      if (fs::exists(node / name) && is_sound(node / name)) return node / name;
     }
   }
+  return std::nullopt;
+}
+
+void fill_from_folders(const Found& found, const std::string& job, const keeper::Filling& filling) {
+  if (const auto copy = sound_copy_of(found, keeper::kept_name(job, filling.segment)))
+    return keeper::read_chunks(*copy, filling.sink());
   throw std::runtime_error(
       fmt::format("job {}'s result lies in segments on several machines, and these folders have no sound "
                   "copy of {}; start "
                   "the cluster, or give a folder that has every keeper's",
-                  job, name));
+                  job, keeper::kept_name(job, filling.segment)));
 }
 
 std::string hash_of_copy(const fs::path& copy) { return copy.extension().string().erase(0, 1); }
 
 // What `troth result` would take for each.
-std::string list_names(const std::map<fs::path, std::string>& results) {
+std::string list_names(const std::map<fs::path, std::string>& results, const std::set<fs::path>& disowned) {
   std::map<std::string, std::set<std::string>> hashes;  // by life
   for (const auto& [file, life] : results) hashes[life].insert(hash_of_copy(file));
   std::set<std::string> names;
   for (const auto& [file, life] : results)
-    names.insert(keeper::name_result(file.stem(), hashes[life].size() > 1 ? "" : life, hash_of_copy(file)));
+    names.insert(keeper::name_result(
+        file.stem(), hashes[life].size() > 1 || disowned.contains(file) ? "" : life, hash_of_copy(file)));
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
@@ -92,6 +99,7 @@ std::string list_names(const std::map<fs::path, std::string>& results) {
 struct Fates {
   std::set<fs::path> deleted;     // copies
   std::set<fs::path> superseded;  // copies that the id alone no longer means
+  std::set<fs::path> disowned;    // those of them that ID@LIFE does not mean either
   std::string receipt;            // unless that life is deleted
   bool know_standing = false;     // which results of earlier versions the catalog still has
 };
@@ -112,7 +120,8 @@ Fates fates_of(const Found& found, const keeper::JobName& name, std::string rece
       if (std::ranges::count(deleted.old_results, hash) > 0 || (has_life && deleted.lives.contains(life)) ||
           is_unlisted)
         fates.deleted.insert(file);
-      if (deleted.superseded_results.contains(hash) || (has_life && deleted.superseded.contains(life)))
+      if (deleted.superseded_results.contains(hash)) fates.disowned.insert(file);
+      if (fates.disowned.contains(file) || (has_life && deleted.superseded.contains(life)))
         fates.superseded.insert(file);
     }
   }
@@ -162,6 +171,10 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     return file.stem() != name.id ||
            (!name.key.empty() && name.key != life && name.key != hash_of_copy(file));
   });
+  for (const fs::path& file : found.unread) {
+    const auto twin = copies.contains(file) ? sound_copy_of(found, file.filename()) : std::nullopt;
+    if (twin && !keeper::life_of_result(*twin)) copies.erase(file);
+  }
   if (copies.empty()) return std::nullopt;
   const Fates fates = fates_of(found, name, read_receipt(dir, job));
   std::erase_if(copies, [&](const auto& each) { return fates.deleted.contains(each.first); });
@@ -177,7 +190,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   if (copies.empty())
     throw std::runtime_error(fmt::format(
         "the cluster is not running, and job {} was not done when these folders last heard of it", job));
-  const std::string names = list_names(copies);
+  const std::string names = list_names(copies, fates.disowned);
   // A done job has two copies. Versions whose results name no life left no other trace of a deletion.
   if (name.key.empty() && copies.size() == 1 && copies.begin()->second.empty() && !fates.know_standing &&
       found.keepers.size() > 1) {
@@ -200,7 +213,10 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   }
   if (name.key.empty() && std::erase_if(copies, is_another) > 0 && !copies.empty())
     remark("troth: this is {}, the last that was submitted through this folder, among {}\n",
-           list_names(copies), names);
+           list_names(copies, fates.disowned), names);
+  std::erase_if(copies, [&](const auto& each) {
+    return fates.disowned.contains(each.first) && name.key != hash_of_copy(each.first);
+  });
   if (copies.empty()) {
     throw std::runtime_error(
         fmt::format("the cluster is not running, and {} has no result of the last job named {}; another's is "

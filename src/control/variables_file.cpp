@@ -1,12 +1,13 @@
 #include "control/variables_file.hpp"
 
-#include <fstream>
+#include <system_error>
 
 namespace troth::keeper {
 
 namespace {
 
 constexpr std::string_view first_line = "The variables of a job of Troth\n";
+constexpr std::uint64_t most_variables_file_bytes = std::uint64_t{16} << 20;
 
 Blob blob_of(std::string_view content) {
   Checksum checksum;
@@ -53,10 +54,14 @@ Environment read_variables(const fs::path& file, const Blob& blob) {
   return Json::parse(content.substr(first_line.size())).at("variables");
 }
 
-bool is_variables_file(const fs::path& file) {
-  std::string start(first_line.size(), '\0');
-  std::ifstream(file, std::ios::binary).read(start.data(), std::ssize(start));
-  return start == first_line;
+bool may_be_variables_file(const fs::path& file, const std::string& hash) {
+  try {
+    if (fs::file_size(file) > most_variables_file_bytes) return false;
+    const std::string content = read_whole_file(file);
+    return content.starts_with(first_line) || blob_of(content).hash != hash;
+  } catch (const std::system_error&) {
+    return true;
+  }
 }
 
 bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers) {

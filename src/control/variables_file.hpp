@@ -19,7 +19,8 @@ std::string withdraw_variables(Submission& submission);
 // Throws if the file is not `blob`.
 [[nodiscard]] Environment read_variables(const fs::path& file, const Blob& blob);
 
-[[nodiscard]] bool is_variables_file(const fs::path& file);
+// False only if the file is too large for one, or reads right by `hash` and is something else.
+[[nodiscard]] bool may_be_variables_file(const fs::path& file, const std::string& hash);
 
 // Whether a client that offers a job's id again means the same job. Either may have its values.
 [[nodiscard]] bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers);

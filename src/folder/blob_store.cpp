@@ -69,9 +69,11 @@ std::optional<Fingerprint> fingerprint(const fs::path& path) {
 }
 
 bool download(Connection& source, const Blob& blob, const Sink& sink, bool expected) {
-  if (!source.call("fetch", {{"blob", blob}, {"expected", expected}}).value("found", false)) return false;
+  const Json answer = source.call("fetch", {{"blob", blob}, {"expected", expected}});
+  if (!answer.value("found", false)) return false;
   Checksum checksum;
-  source.receive_bytes(blob.bytes, [&](std::string_view bytes) {
+  // The asker may have its size from a damaged copy.
+  source.receive_bytes(answer.value("bytes", blob.bytes), [&](std::string_view bytes) {
     checksum.add(bytes);
     sink(bytes);
   });
@@ -414,7 +416,10 @@ void BlobStore::serve(Connection& client, const Json& request) {
       if (now() > patience + 1min) break;
     }
     if (!arrival) here.throw_if_unsure();
-    return {{"found", path || arrival}};
+    if (!path) return {{"found", arrival != nullptr}};
+    struct stat status {};
+    if (::fstat(file.get(), &status) != 0) throw_errno("cannot look at " + path->string());
+    return {{"found", true}, {"bytes", status.st_size}};
   }));
   if (arrival) return pass_on(client, blob, *arrival);
   if (path) read_checking(file, *path, blob, std::bind_front(&Connection::send_bytes, &client));
@@ -623,12 +628,16 @@ void BlobStore::drop_cached(const Blob& blob) {
   results_.erase(blob.hash);
 }
 
+bool BlobStore::has_no_variables(const std::string& hash) const {
+  return without_variables_.contains(hash) || results_.contains(hash);
+}
+
 void BlobStore::drop_cached_variables() {
   for (const fs::path& path : list_folder(cache_)) {
     std::unique_lock lock(mutex_);
-    if (without_variables_.contains(path.filename())) continue;
+    if (has_no_variables(path.filename())) continue;
     lock.unlock();
-    if (is_variables_file(path)) condemn(path);
+    if (may_be_variables_file(path, path.filename())) condemn(path);
   }
 }
 
@@ -679,11 +688,11 @@ std::vector<BlobStore::Cached> BlobStore::idle_files() {
     const Instant used = last_used_.try_emplace(hash, now()).first->second;
     const bool more_follow = uploads_ > 0 || now() < upload_ended_ + budget_.grace;
     if (more_follow && uploaded_.contains(hash) && now() < used + longest_upload) continue;
-    const bool is_known = without_variables_.contains(hash);
+    const bool is_known = has_no_variables(hash);
     lock.unlock();
-    files.push_back({used, bytes, path, !is_known && is_variables_file(path)});
+    files.push_back({used, bytes, path, !is_known && may_be_variables_file(path, hash)});
     lock.lock();
-    if (!files.back().has_variables && last_used_.contains(hash)) without_variables_.insert(hash);
+    if (!files.back().may_have_variables && last_used_.contains(hash)) without_variables_.insert(hash);
   }
   std::ranges::sort(files, std::greater(), &Cached::used);
   return files;
@@ -706,7 +715,7 @@ void BlobStore::trim_cache() {
   for (const Cached& file : idle_files()) {
     total += file.bytes;
     const Duration usual = total > budget_.bytes ? budget_.grace : Duration(24h);
-    drop_if_idle_for(file, file.has_variables ? least_idle_time : usual);
+    drop_if_idle_for(file, file.may_have_variables ? least_idle_time : usual);
   }
 }
 

@@ -1,6 +1,6 @@
 // A machine's programs, inputs and results, known by their content.
 //
-//   cache/HASH            may be dropped, and is not synced; a job's variables go as soon as they are idle
+//   cache/HASH            may be dropped, and is not synced; it goes once idle if it may be a job's variables
 //   kept/nodeN/JOB.HASH   one of the two copies that the catalog counts; synced, with its folder
 //
 // Invariants:
@@ -148,7 +148,7 @@ class BlobStore {
     Instant used;
     std::uint64_t bytes;
     fs::path path;
-    bool has_variables;
+    bool may_have_variables;
   };
 
   void pass_on(Connection& client, const Blob& blob, const Arrival& arrival);
@@ -174,7 +174,8 @@ class BlobStore {
   [[nodiscard]] Sink arrive(Draft& draft, const Blob& blob, const std::string& source,
                             std::function<bool()> is_over);
   Blob admit(Draft& draft);
-  [[nodiscard]] std::vector<Cached> idle_files();  // the latest used first
+  [[nodiscard]] bool has_no_variables(const std::string& hash) const;  // requires mutex_
+  [[nodiscard]] std::vector<Cached> idle_files();                      // the latest used first
   void drop_if_idle_for(const Cached& file, Duration time);
   void trim_cache();
 
@@ -195,7 +196,7 @@ class BlobStore {
   std::map<fs::path, Instant> doubted_;          // kept files, and when to read each again
   std::set<fs::path> unsynced_;                  // kept files whose sync failed
   std::map<std::string, Instant> last_used_;
-  std::set<std::string> without_variables_;      // those of them that have been looked into
+  std::set<std::string> without_variables_;      // those of them that have been shown to have none
   std::optional<std::set<std::string>> in_use_;  // as of the last scrub
   Instant in_use_at_;
   Instant next_scrub_;              // of the kept files

@@ -7,6 +7,7 @@
 #include "control/loop.hpp"
 #include "folder/blob_store.hpp"
 #include "folder/config.hpp"
+#include "folder/letter.hpp"
 #include "folder/log_folder.hpp"
 #include "launch/annex.hpp"
 
@@ -77,6 +78,8 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
     run_logged([&] {  // the line has passed no checksum
       stray.segments = header.value("segments", stray.segments);
       stray.token = header.value("token", "");
+      if (header.contains("mail")) stray.emitted = header["mail"].value("emitted", stray.emitted);
+      if (header.value("annex", "") == emitted_annex) stray.emitted[header.at("name")] = stray.blob.hash;
     });
   }
   if (!stray.life.empty() && !is_early(stray.life)) return stray;
@@ -176,11 +179,12 @@ void forget_owners(const fs::path& dir, const std::set<std::string>& names) {
   }
 }
 
-std::set<std::string> owned_names(const fs::path& dir) {
+std::set<std::string> names_owned_by(const fs::path& dir, const Lives& lives) {
   std::set<std::string> names;
   for (const fs::path& file : read_folder(dir / owners_folder)) {
-    for (const auto& [hash, owner] : read_owners(dir, file.stem()))
-      names.insert(kept_name(file.stem(), {hash}));
+    for (const auto& [hash, owner] : read_owners(dir, file.stem())) {
+      if (lives.contains(owner)) names.insert(kept_name(file.stem(), {hash}));
+    }
   }
   return names;
 }
@@ -231,11 +235,10 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
 }
 
 void note_deletions(const fs::path& dir, const Deletions& deleted) {
-  const std::set<std::string> ids(deleted.latest_ids.begin(), deleted.latest_ids.end());
   for (const fs::path& folder : list_folder(dir / "logs")) {
     // A job from before there were lives was the first of its id.
     drop_logs_if(folder, [&](const std::string& life) {
-      return life.empty() ? ids.contains(folder.filename()) : deleted.lives.contains(life);
+      return life.empty() ? deleted.has_had_id(folder.filename()) : deleted.lives.contains(life);
     });
   }
   change_deletions(dir, [&](Deletions& all) {

@@ -35,8 +35,8 @@ void forget_owners(const fs::path& dir, const std::set<std::string>& names);
 // Drops what a keeper had noted, or half noted, of files that it died before keeping. Call it before any is
 // kept.
 void forget_unkept_owners(const fs::path& dir);
-// The kept names whose owner is noted.
-[[nodiscard]] std::set<std::string> owned_names(const fs::path& dir);
+// The kept names whose noted owner is among `lives`.
+[[nodiscard]] std::set<std::string> names_owned_by(const fs::path& dir, const Lives& lives);
 
 // What a coordinator says of the kept files. A catalog may have gone back, so its silence proves nothing.
 struct Evidence {
@@ -62,12 +62,13 @@ struct Stray {
   bool is_annex = false;
   std::vector<Blob> segments;  // of a result
   std::string token;           // of the attempt, for a segment or a result that has any
-  // Neither holds until the file has been read. What its first line says has then passed no checksum.
+  // Neither holds until the file has been read. Its size and first line have then passed no checksum.
   bool is_sound = false;
   bool is_damaged = false;
+  std::map<std::string, std::string> emitted{};  // hashes by name: those that a result names, or its own
 };
 TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path, is_annex,
-           segments, token, is_sound, is_damaged)
+           segments, token, is_sound, is_damaged, emitted)
 
 struct Sorting {
   std::set<std::string> spent;

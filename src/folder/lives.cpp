@@ -13,7 +13,6 @@ namespace troth::keeper {
 namespace {
 
 constexpr const char* earliest_reign = "0";
-constexpr std::size_t remembered_reigns = 1024;
 constexpr std::size_t remembered_old_results = 1024;
 constexpr std::size_t remembered_ids = 128;
 
@@ -46,7 +45,9 @@ std::string name_life(const std::string& reign, std::uint64_t sequence) {
   return fmt::format("{}-{}", reign, sequence);
 }
 
-bool is_early(const std::string& life) { return split(life).first == earliest_reign; }
+std::string reign_of(const std::string& life) { return split(life).first; }
+
+bool is_early(const std::string& life) { return reign_of(life) == earliest_reign; }
 
 bool began_before(const std::string& life, const std::string& other) { return split(life) < split(other); }
 
@@ -102,13 +103,13 @@ bool Lives::contains(const std::string& life) const {
 void Deletions::add(const std::string& id, const std::string& life, const std::string& result) {
   if (!life.empty()) lives.add(life);
   if (!result.empty() && (is_early(life) || id.find('@') != std::string::npos)) old_results.push_back(result);
+  if (is_early(life)) early_ids.insert(id);
   ++count;
   latest_ids.push_back(id);
   latest_lives[id] = life;
 }
 
 void Deletions::trim() {
-  while (lives.runs.size() > remembered_reigns) lives.runs.erase(lives.runs.begin());
   keep_latest(old_results, remembered_old_results);
   keep_latest(latest_ids, remembered_ids);
   std::erase_if(latest_lives,
@@ -117,7 +118,11 @@ void Deletions::trim() {
 
 bool Deletions::may_have(const std::string& life) const {
   return lives.contains(life) ||
-         (lives.runs.size() >= remembered_reigns && split(life).first < lives.runs.begin()->first);
+         (std::ssize(lives.runs) >= reigns_in_one_record && reign_of(life) < lives.runs.begin()->first);
+}
+
+bool Deletions::has_had_id(const std::string& id) const {
+  return early_ids.contains(id) || std::ranges::count(latest_ids, id) > 0;
 }
 
 std::optional<bool> Deletions::has_since(const std::string& id, std::uint64_t earlier) const {

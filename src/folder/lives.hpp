@@ -14,6 +14,7 @@ namespace troth::keeper {
 // Later terms sort later.
 [[nodiscard]] std::string name_reign(std::uint64_t term);
 [[nodiscard]] std::string name_life(const std::string& reign, std::uint64_t sequence);
+[[nodiscard]] std::string reign_of(const std::string& life);
 // Whether it is of reign 0. Other clusters have the same.
 [[nodiscard]] bool is_early(const std::string& life);
 [[nodiscard]] bool began_before(const std::string& life, const std::string& other);
@@ -37,10 +38,11 @@ struct Deletions {
   std::uint64_t count = 0;
   Names latest_ids;
   std::map<std::string, std::string> latest_lives;  // of those ids
+  std::set<std::string> early_ids;  // of those of reign 0, whose logs and inputs may name no life
   // The reign that first named jobs of reign 0. A catalog that goes back to before it may give those lives to
   // other jobs, since earlier versions used a place in the queue again.
   std::string upgrade;
-  // Only in folders: results that are set aside, and whose id another job has had since. By life, or else by
+  // Only in folders: results that are set aside, and that their id no longer means. By life, or else by
   // hash.
   Lives superseded;
   std::set<std::string> superseded_results;
@@ -48,19 +50,22 @@ struct Deletions {
   // `result` is "" if the job has none. For what is set aside, `id` is its name, and `life` is "" if only
   // that result goes.
   void add(const std::string& id, const std::string& life, const std::string& result);
-  // Forgets the oldest, if there are too many for one record. Their leftovers are then spared.
+  // Forgets the oldest ids and hashes, if there are too many for one record.
   void trim();
   // Whether that life has been deleted, or is so old that this may have been forgotten.
   [[nodiscard]] bool may_have(const std::string& life) const;
+  // Whether the first job of that id is known to have been deleted.
+  [[nodiscard]] bool has_had_id(const std::string& id) const;
   // Whether a job of that id has been deleted since `count` was `earlier`. None if that is too long ago.
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
-TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, upgrade, superseded,
+TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, early_ids, upgrade, superseded,
            superseded_results)
 
 // For a record that names no life.
 [[nodiscard]] std::string name_early_life(const JobRecord& job, const Deletions& deleted);
 
-inline constexpr const char* deletions_key = "deleted";
+// Earlier versions forgot the deletions of any older ones.
+inline constexpr std::ptrdiff_t reigns_in_one_record = 1024;
 
 }  // namespace troth::keeper

@@ -22,10 +22,37 @@ void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life
     const bool is_of_life = stray.token.empty() || (entry.state == "unfinished" && !stray.is_provisional);
     if (!is_of_life && stray.token != entry.token) continue;
     KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
+    if (stray.is_sound) annex.blobs = {stray.blob};
     annex.copies.push_back({copy->machine, 0, stray.path});
     if (stray.is_damaged) annex.lacking.push_back(copy->machine);
   }
   for (auto& [hash, annex] : by_hash) entry.annexes.push_back(std::move(annex));
+}
+
+// `tellers` are the copies of its result, or if it has none, those of its annexes.
+void claim_emitted(SetAside& entry, const std::vector<const StrayCopy*>& tellers) {
+  std::map<std::string, std::set<std::string>> hashes;  // by name
+  std::map<std::string, bool> is_read;                  // by hash
+  for (const StrayCopy* const copy : tellers) {
+    const Stray& stray = copy->stray;
+    if (stray.emitted.empty() || stray.is_damaged) continue;
+    is_read[stray.blob.hash] |= stray.is_sound;
+    if (!stray.is_sound) continue;
+    for (const auto& [name, hash] : stray.emitted) hashes[name].insert(hash);
+  }
+  entry.may_have_more_emitted = std::ranges::any_of(is_read, [](const auto& each) { return !each.second; });
+  const auto hash_of = [](const KeptFile& annex) -> const std::string& { return annex.blobs.front().hash; };
+  for (const auto& [name, values] : hashes) {
+    for (const std::string& hash : values) {
+      const auto annex = std::ranges::lower_bound(entry.annexes, hash, {}, hash_of);
+      if (annex == entry.annexes.end() || hash_of(*annex) != hash) continue;
+      const Blob& blob = annex->blobs.front();
+      // Between restores, each run may have given the name other bytes.
+      entry.emitted.push_back({{values.size() == 1 ? name : fmt::format("{:.8}-{}", hash, name), blob,
+                                blob.bytes - letter_line(entry.id, entry.life, true, name).size()},
+                               annex->copies});
+    }
+  }
 }
 
 }  // namespace
@@ -51,14 +78,16 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
   // By id and life, and then by the result's hash, or "" for the other files.
   std::map<std::pair<std::string, std::string>, std::map<std::string, SetAside>> lives;
   std::map<std::string, std::vector<const StrayCopy*>> annexes;  // by life
+  std::map<std::string, std::vector<const StrayCopy*>> results;  // by hash
   for (const StrayCopy& copy : strays) {
-    const auto& [machine, stray, life_is_taken, life_is_listed] = copy;
+    const auto& [machine, stray, life_is_listed] = copy;
     if (stray.is_annex) annexes[stray.life].push_back(&copy);
+    if (stray.is_result) results[stray.blob.hash].push_back(&copy);
     if (stray.is_annex && life_is_listed && !stray.token.empty()) continue;
     const Blob result = stray.is_result ? stray.blob : Blob();
     SetAside& entry = lives[{stray.job, stray.life}][result.hash];
     if (entry.copies.empty()) {
-      entry = {name_result(stray.job, life_is_taken && stray.is_result ? "" : stray.life, result.hash),
+      entry = {name_result(stray.job, life_is_listed && stray.is_result ? "" : stray.life, result.hash),
                stray.job, stray.life,
                stray.is_result  ? "unconfirmed"
                : life_is_listed ? "unlisted"
@@ -66,8 +95,9 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
                result};
     }
     if (stray.is_result && !stray.is_provisional) entry.state = "done";
-    if (stray.is_result && entry.token.empty()) entry.token = stray.token;
+    if (stray.is_result && (entry.token.empty() || stray.is_sound)) entry.token = stray.token;
     entry.copies.push_back({machine, 0, stray.path});
+    if (stray.is_result && stray.is_sound) entry.result_blob = stray.blob;
     if (stray.is_result && stray.is_damaged) entry.damaged.push_back(machine);
     // The life of any other file is noted apart from it, with a checksum.
     const bool names_life = (stray.is_result || stray.is_annex) && !is_early(stray.life);
@@ -79,7 +109,9 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
     if (own.size() > 1) own.erase("");
     for (auto& [hash, entry] : own) {
       if (own.size() > 1) entry.name = name_result(entry.id, "", hash);
+      if (entry.state == "unlisted") entry.name += "-0";
       claim_annexes(entry, annexes[entry.life]);
+      claim_emitted(entry, hash.empty() ? annexes[entry.life] : results[hash]);
       entries.push_back(std::move(entry));
     }
   }
@@ -92,11 +124,22 @@ Names names_of(const std::vector<SetAside>& entries) {
   return names;
 }
 
+std::string lack_of_result(const SetAside& entry) {
+  if (entry.state == "unlisted") {
+    return fmt::format(
+        "{} is only the messages and emitted files that the catalog's job {} lacks; they go when that job is "
+        "deleted",
+        entry.name, entry.id);
+  }
+  return entry.result_blob.hash.empty() ? "the catalog lost job " + entry.name + " before it had ended" : "";
+}
+
 Json summarize(const SetAside& entry) {
   Json summary{{"id", entry.name},
                {"life", entry.life},
-               {"state", "done"},
-               {"error", ""},
+               {"state", entry.result_blob.hash.empty() ? "failed" : "done"},
+               {"error", lack_of_result(entry)},
+               {"emitted_files", entry.emitted.size()},
                {"result", nullptr},
                {"result_blob", entry.result_blob},
                {"result_copies", list_result_copies(entry.copies, !entry.token.empty())},

@@ -1,12 +1,19 @@
 // What machines keep of jobs that the catalog does not know, as after a restore or a split, and the results,
 // messages and emitted files that its record of a job lacks. All of it stays until `troth delete` names it.
 //
-// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out.
+// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out. Letters that are unlisted
+// are ID@LIFE-0, so that they are never taken for their job.
 #pragma once
 
 #include "folder/leftovers.hpp"
+#include "folder/letter.hpp"
 
 namespace troth::keeper {
+
+struct EmittedAnnex {
+  Letter letter;
+  std::vector<Copy> copies;
+};
 
 struct SetAside {
   std::string name;
@@ -19,9 +26,11 @@ struct SetAside {
   std::vector<Copy> copies;
   std::string token;  // of its result's segments
   std::vector<KeptFile> annexes;
-  Names damaged;               // those machines of `copies` whose result is
-  bool is_life_sure = false;   // it has passed a checksum
-  bool is_being_read = false;  // so it yet may
+  Names damaged;                        // those machines of `copies` whose result is
+  bool is_life_sure = false;            // it has passed a checksum
+  bool is_being_read = false;           // so it yet may
+  std::vector<EmittedAnnex> emitted{};  // with a result, only those that it names
+  bool may_have_more_emitted = false;   // once its files have been read
 
   // Those that must have two copies.
   [[nodiscard]] std::vector<KeptFile> kept_files() const;
@@ -43,8 +52,7 @@ struct JobName {
 struct StrayCopy {
   std::string machine;
   Stray stray;
-  bool life_is_taken = false;  // by a job that is done with another result, or may yet be
-  bool life_is_listed = false;
+  bool life_is_listed = false;  // so ID@LIFE means the catalog's job
 };
 // One entry for each result, and for each life that has none. A segment of a life that the catalog lists
 // counts only as part of a result.
@@ -52,7 +60,9 @@ struct StrayCopy {
 
 [[nodiscard]] Names names_of(const std::vector<SetAside>& entries);
 
-// In the form of a done job's. Requires: it has a result.
+// Why it has no result, or "".
+[[nodiscard]] std::string lack_of_result(const SetAside& entry);
+// In the form of an ended job's.
 [[nodiscard]] Json summarize(const SetAside& entry);
 
 // Why `id` alone must not be taken for the job that the catalog has, or "". `present` is that job's life, or

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
 
 namespace troth::keeper {
 
@@ -43,13 +47,19 @@ void HostCensus::add(const Member& member) {
   if (!member.launched_on.empty()) hosts_.insert(member.launched_on);
 }
 
-bool DiskPairs::share(const Caller& caller, const Member& one, const Member& other) {
+DiskPairs::Kinship DiskPairs::compare(const Caller& caller, const Member& one, const Member& other) {
   const std::pair<std::string, std::string> pair = std::minmax(one.boot, other.boot);
   if (const std::scoped_lock lock(mutex_); known_.contains(pair)) return known_.at(pair);
-  const bool shares = either_sees(caller, one, other);
+  const auto volume = [&](const Member& member) {
+    return caller.call(member.address, "ping", {{"wants_volume", true}}, proof_timeout)
+        .value("volume", member.boot);
+  };
+  const Kinship kinship = either_sees(caller, one, other) ? Kinship::proven
+                          : volume(one) == volume(other)  ? Kinship::likely
+                                                          : Kinship::none;
   const std::scoped_lock lock(mutex_);
   if (known_.size() >= remembered_pairs) known_.clear();
-  return known_[pair] = shares;
+  return known_[pair] = kinship;
 }
 
 // Hosts may mount one file system at different paths, so every tail of the path is tried below each folder
@@ -71,6 +81,21 @@ bool is_on_disk_of(const fs::path& dir, const fs::path& file) {
     if (!above.has_relative_path()) break;
   }
   return false;
+}
+
+std::string volume_of(const Member& self) {
+  const dev_t number = device_of(self.dir).value_or(0);
+  const std::string device = fmt::format("{}:{}", major(number), minor(number));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line, word; std::getline(mounts, line);) {
+    std::istringstream(line) >> word >> word >> word;
+    if (word != device) continue;
+    std::string source;
+    std::istringstream(line.substr(line.find(" - "))) >> word >> word >> source;
+    if (source.starts_with("//")) return source.substr(2, source.find('/', 2) - 2);
+    if (const std::size_t end = source.find(":/"); end != std::string::npos) return source.substr(0, end);
+  }
+  return self.kernel + " " + device;
 }
 
 std::string describe_sharing(const Member& one, const Member& other) {

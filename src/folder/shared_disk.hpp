@@ -1,7 +1,8 @@
 // Finds out whether two keepers' folders lie on one file system, where a result's two copies would be lost
 // together. One keeper makes a file of a random name, and the other seeks it on its own file system.
 //
-// A file that shows proves that they share. One that does not proves nothing, and nothing could.
+// A file that shows proves that they share. One that does not proves nothing, and nothing could. But two
+// folders may look as if they shared, which is reason enough to prefer another.
 #pragma once
 
 #include <map>
@@ -28,16 +29,24 @@ class HostCensus {
 // Remembers each answer for as long as both keepers run. Thread-safe.
 class DiskPairs {
  public:
+  enum class Kinship : std::uint8_t { none, likely, proven };
+
   // Blocks. Throws if the test cannot be made in either direction.
-  [[nodiscard]] bool share(const Caller& caller, const Member& one, const Member& other);
+  [[nodiscard]] Kinship compare(const Caller& caller, const Member& one, const Member& other);
+  [[nodiscard]] bool share(const Caller& caller, const Member& one, const Member& other) {
+    return compare(caller, one, other) == Kinship::proven;
+  }
 
  private:
   std::mutex mutex_;
-  std::map<std::pair<std::string, std::string>, bool> known_;  // by their boots
+  std::map<std::pair<std::string, std::string>, Kinship> known_;  // by their boots
 };
 
 // The seeking keeper's side: whether the file system of `dir` has the file that another knows as `file`.
 [[nodiscard]] bool is_on_disk_of(const fs::path& dir, const fs::path& file);
+
+// The file server that has a keeper's folder, or else the kernel and the device. Others may have the same.
+[[nodiscard]] std::string volume_of(const Member& self);
 
 // What is wrong if `one` and `other` share, and what to do about it.
 [[nodiscard]] std::string describe_sharing(const Member& one, const Member& other);

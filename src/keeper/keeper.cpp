@@ -14,7 +14,6 @@
 #include "base/limits.hpp"
 #include "base/linux.hpp"
 #include "folder/own_folder.hpp"
-#include "folder/spent_variables.hpp"
 #include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
@@ -159,7 +158,7 @@ class Keeper {
     machine_.janitor.post([&] { swept.set_value(); });
     swept.get_future().wait();
     discard(machine_.work_dir());
-    run_logged([this] { drop_spent_variables(machine_.dir(), machine_.blobs); });
+    run_logged([this] { requests_.drop_spent_inputs(); });
     if (founds_after_all_ && machine_.identity.id().empty()) restore_founding(machine_);
     if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.

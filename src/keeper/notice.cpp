@@ -31,6 +31,7 @@ void Notice::follow_board() {
   const Leaver own = all == nullptr ? Leaver() : all->value(machine_.self.name, Leaver());
   const bool is_listed = own.boot == machine_.self.boot;
   machine_.leaves = given_ || is_listed;
+  all_halt_ = is_listed && own.stage == Leaver::Stage::halting;
   if (!given_ || !is_listed) return;
   if (own.stage == Leaver::Stage::draining) catalog_.begin_leaving();
   if (own.stage == Leaver::Stage::free) stop_after(relaying_time, "the cluster has let it go");
@@ -39,7 +40,10 @@ void Notice::follow_board() {
 void Notice::tick() {
   if (tree_.hears_coordinator() && !tree_.ailing())
     hopes_until_ = now() + coordinator_patience + 4 * tree_.allowance();
-  if (given_ && now() > hopes_until_) stop_after({}, "no coordinator can move anything off it");
+  // The others may be back within the grace, and have yet to take its files.
+  const bool may_be_needed = !all_halt_ && (machine_.blobs.keeps_files() || supervisor_.has_stakes());
+  if (given_ && !may_be_needed && now() > hopes_until_)
+    stop_after({}, "no coordinator can move anything off it");
 }
 
 void Notice::stop_after(Duration delay, const std::string& why) {

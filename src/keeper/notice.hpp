@@ -25,7 +25,8 @@ class Notice {
   Supervisor& supervisor_;
   catalog::Service& catalog_;
   bool given_ = false;
-  Instant hopes_until_;  // for a coordinator that reaches the catalog
+  bool all_halt_ = false;  // by the last word of a coordinator
+  Instant hopes_until_;    // for a coordinator that reaches the catalog
 };
 
 }  // namespace troth::keeper

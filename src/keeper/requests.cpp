@@ -31,6 +31,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr unsigned max_connections = 2048;
+constexpr Duration era_patience = 15s;
 constexpr std::size_t shown_jobs = 20;  // on the dashboard, of those that are queued and of those that ended
 
 Names kept_names(const std::string& job, const std::vector<Blob>& blobs) {
@@ -173,6 +174,9 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
       connection->send({{"waiting", waiting}});
       return true;
     }
+    // So that a `troth retire` that is killed and repeated can tell this stop from a crash.
+    for (const std::string& witness : request.value("witnesses", Names()))
+      run_logged([&] { machine_.caller.call(witness, "farewell", {{"name", machine_.self.name}}, 1s); });
     const bool restarts = request.value("restart", false);
     if (restarts) rekeying_.allow_restart(request);
     machine_.restarts = restarts;
@@ -226,18 +230,29 @@ std::string Requests::mark_retired() {
   return waiting;
 }
 
+Json Requests::ping(const Json& request) {
+  if (request.contains("leader_hint")) machine_.leader_hint.deliver(request["leader_hint"]);
+  Json answer{{"name", machine_.self.name},
+              {"boot", machine_.self.boot},
+              {"cluster", machine_.identity.id()},
+              {"peers", request.contains("wants_peers") ? known_peers(machine_) : Names()},
+              {"catalog", request.contains("wants_catalog") ? catalog_.news() : ""},
+              {"retired", request.contains("wants_retired") && fs::exists(machine_.dir() / retired_file)}};
+  if (request.contains("wants_volume")) answer["volume"] = volume_of(machine_.self);
+  machine_.loop.ask([&] {
+    answer.update({{"term", tree_.version().term}, {"hears_coordinator", tree_.hears_coordinator()}});
+    if (request.contains("wants_greeters")) answer["greeters"] = greeters_;
+    if (request.contains("wants_farewells")) answer["farewells"] = farewells_;
+  });
+  return answer;
+}
+
 Json Requests::compute(const Json& request) {
   const std::string type = request.at("type");
-  if (type == "ping") {
-    if (request.contains("leader_hint")) machine_.leader_hint.deliver(request["leader_hint"]);
-    return {{"name", machine_.self.name},
-            {"boot", machine_.self.boot},
-            {"cluster", machine_.identity.id()},
-            {"peers", request.contains("wants_peers") ? known_peers(machine_) : Names()},
-            {"catalog", request.contains("wants_catalog") ? catalog_.news() : ""},
-            {"retired", request.contains("wants_retired") && fs::exists(machine_.dir() / retired_file)},
-            {"term", machine_.loop.ask([&] { return tree_.version().term; })},
-            {"hears_coordinator", machine_.loop.ask([&] { return tree_.hears_coordinator(); })}};
+  if (type == "ping") return ping(request);
+  if (type == "farewell") {
+    machine_.loop.ask([&] { farewells_.insert(request.at("name").get<std::string>()); });
+    return Json::object();
   }
   if (is_link_check(type)) return answer_link_check(machine_, request);
   if (type == "hello") return hello(request);
@@ -269,7 +284,8 @@ Json Requests::compute(const Json& request) {
   if (type == "has_room_for_credentials") return rekeying_.claim(request);
   if (type == "take_credentials") return rekeying_.take(request);
   if (type == "note_deletions") {
-    note_deletions(machine_.dir(), request.at("deleted"));
+    hear_of(request.at("deleted"));
+    await_clean_era();
     return Json::object();
   }
   if (type == "note_accepted") {
@@ -289,6 +305,27 @@ Json Requests::compute(const Json& request) {
     throw Refusal(fmt::format("'{}' is not a request", type));
   }
   return coordinate(request);
+}
+
+void Requests::hear_of(const Deletions& deleted) {
+  spent_inputs_.note_deleted(deleted.lives);
+  note_deletions(machine_.dir(), deleted);
+}
+
+// The variables of an earlier release's job are in etcd's files until the era ends. That needs every holder.
+void Requests::await_clean_era() {
+  const auto tainted = machine_.loop.ask([&] {
+    const Json* const era = tree_.find(tainted_era_key);
+    return era == nullptr ? 0 : era->get<std::uint64_t>();
+  });
+  if (tainted == 0) return;
+  for (const Instant deadline = now() + era_patience; now() < deadline; std::this_thread::sleep_for(20ms)) {
+    const catalog::Health health = catalog_.health();
+    const auto is_away = [&](const std::string& name) { return tree_.presence_of(name).state == "down"; };
+    if (health.backend != "etcd" || (health.era > tainted && health.restarted.empty()) ||
+        machine_.loop.ask([&] { return std::ranges::any_of(health.holders, is_away); }))
+      return;
+  }
 }
 
 Json Requests::release(const Json& request) {
@@ -313,11 +350,14 @@ Json Requests::release(const Json& request) {
   try {
     if (request.contains("done") && request.at("boot") == machine_.self.boot) {
       revoke_deletions(machine_.dir(), deleted_at_start_, request["done"], request.at("standing"));
-      answer["knew_deleted"] = read_deletions(machine_.dir() / deletions_file).lives;
+      const Deletions known = read_deletions(machine_.dir() / deletions_file);
+      answer.update({{"knew_deleted", known.lives}, {"knew_superseded", known.superseded_results}});
     }
     if (request.contains("revived"))
       revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
-    if (request.contains("deleted")) note_deletions(machine_.dir(), request["deleted"]);
+    if (request.contains("deleted")) hear_of(request["deleted"]);
+    if (request.contains("remade"))
+      revoke_deletions(machine_.dir(), {.old_results = request["remade"]}, {}, request["remade"]);
     if (request.contains("standing"))
       note_standing(machine_.dir(),
                     {machine_.identity.id(), request["standing"], request.value("upgrade", "")});
@@ -346,7 +386,7 @@ Json Requests::forget(const Json& request) {
       stalled ? catalog_.give_up_on(request.at("machines"), request.value("force", false)) : "";
   if (!objection.empty()) throw Refusal(objection);
   Json answer = coordinate(request);
-  if (answer.empty()) catalog_.note_forgotten(request.at("machines"));
+  if (answer.empty() || answer.contains("unknown")) catalog_.note_forgotten(request.at("machines"));
   return answer;
 }
 
@@ -380,6 +420,10 @@ Json Requests::hello(const Json& request) {
     return {{"expelled", other_version_problem}};
   const std::string guide =
       request.value("referred", false) ? machine_.self.address : guide_for(request.value("address", ""));
+  machine_.loop.ask([&] {
+    greeters_[request.at("name")] = request.value("address", "");
+    farewells_.erase(request["name"].get<std::string>());
+  });
   if (guide.empty()) catalog_.introduce(request.at("contact"));
   return {{"boot", machine_.self.boot},
           {"cluster", cluster},

@@ -4,6 +4,7 @@
 #include <shared_mutex>
 
 #include "folder/leftovers.hpp"
+#include "folder/spent_inputs.hpp"
 #include "keeper/coordinator/coordinator.hpp"
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
@@ -26,6 +27,8 @@ class Requests {
         coordinator_(coordinator) {}
 
   void accept_from(const Descriptor& listener);
+  // For when the keeper stops.
+  void drop_spent_inputs() { spent_inputs_.drop(machine_.dir(), machine_.blobs); }
 
  private:
   void serve(Descriptor socket);
@@ -36,6 +39,7 @@ class Requests {
   [[nodiscard]] std::string guide_for(const std::string& address);
   // Why the keeper that sent `request` may not have its name, or "".
   [[nodiscard]] std::string name_clash(const Json& request);
+  [[nodiscard]] Json ping(const Json& request);
   [[nodiscard]] Json hello(const Json& request);
   [[nodiscard]] Json overview(const Json& request);
   // Sends a part of a checkpoint to the keeper that asks, and returns it.
@@ -43,6 +47,8 @@ class Requests {
   // Null unless it is one of the requests of coordinator/group_shelter.hpp.
   [[nodiscard]] Json serve_shelter(const Json& request);
   [[nodiscard]] Json keep(const Json& request);
+  void await_clean_era();
+  void hear_of(const Deletions& deleted);
   [[nodiscard]] Json release(const Json& request);
   [[nodiscard]] Json forget(const Json& request);
   [[nodiscard]] Json coordinate(const Json& request);
@@ -64,8 +70,11 @@ class Requests {
   JoinRedirect join_redirect_{Tree::fan_out};
   // A list of done jobs may be older than a deletion, but not than one from before this process.
   const Deletions deleted_at_start_ = read_deletions(machine_.dir() / deletions_file);
+  SpentInputs spent_inputs_;
   Rekeying rekeying_{machine_};
-  std::shared_mutex keeping_;  // shared while a provisional mark may be ahead of its file
+  std::map<std::string, std::string> greeters_;  // the address of each that has said hello; the loop's
+  std::set<std::string> farewells_;              // the machines that have said that they retire; the loop's
+  std::shared_mutex keeping_;                    // shared while a provisional mark may be ahead of its file
 };
 
 }  // namespace troth::keeper

@@ -3,6 +3,11 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
+#include "keeper/coordinator/inventory.hpp"
+#include "keeper/coordinator/stored_deletions.hpp"
+
 namespace troth::keeper {
 namespace {
 
@@ -78,6 +83,47 @@ TEST(StoredJob, OneThatFilledItsPiecesInAnOlderReleaseCanBeWrittenAgain) {
     EXPECT_TRUE(stored.jobs[job].submission.command == Names{arguments[job]});
   }
   EXPECT_TRUE(stored.stray_keys.empty());
+}
+
+// The records that `write` leaves, none of which may be long.
+std::vector<catalog::Record> records_after(const std::function<void(Ledger&)>& write) {
+  static auto& stores = *new std::list<StoreInMemory>;
+  static auto& loops = *new std::list<Loop>;
+  StoreInMemory& store = stores.emplace_back();
+  Loop& loop = loops.emplace_back();
+  Ledger ledger(loop, store, {leader_key, "me", 1}, [] {});
+  write(ledger);
+  ledger.confirm([&loop] { loop.stop(); });
+  loop.run();
+  std::vector<catalog::Record> records = store.list("", {}).records;
+  for (const catalog::Record& record : records) EXPECT_LT(record.value.size(), 64U << 10) << record.key;
+  return records;
+}
+
+TEST(StoredDeletions, OutlastThousandsOfCoordinators) {
+  Names lives;
+  for (std::uint64_t term = 2; term < 3000; ++term) lives.push_back(name_life(name_reign(term), term));
+  lives.insert(lives.end(), {name_life(name_reign(1), 1), name_life(reign_of(lives[5]), 100), "0-7"});
+  const Deletions read = read_stored_deletions(records_after([&](Ledger& ledger) {
+    Deletions deleted;
+    record_deletion(ledger, deleted, "early", "0-1", "");
+    for (const std::string& life : lives) record_deletion(ledger, deleted, "job" + life, life, "");
+  }));
+  for (const std::string& life : lives) ASSERT_TRUE(read.lives.contains(life)) << life;
+  EXPECT_TRUE(read.has_had_id("early"));
+}
+
+TEST(Inventory, KeepsVeryManyFilesInShortRecords) {
+  Holdings files;
+  for (unsigned file = 0; file < 200'000; ++file) files[std::to_string(file)] = {"m0", "m1"};
+  InventoryPages pages;
+  const auto take = [&](Ledger& ledger) { Inventory(ledger, {}).update({"a", "1-1"}, files, {}); };
+  for (const catalog::Record& record : records_after(take)) {
+    if (record.key.starts_with(inventory_prefix)) pages[record.key] = Json::parse(record.value);
+  }
+  Holdings read;
+  for (auto& [key, page] : pages) read.merge(page.holdings);
+  EXPECT_TRUE(read == files);
 }
 
 }  // namespace

@@ -1,1 +1,2 @@
 troth_cluster_test(releases_test test_releases.py)
+troth_cluster_test(releases_deletions test_deletions.py)

@@ -170,6 +170,16 @@ void add_credentials(CLI::App& app) {
   command.callback([folder] { security::Credentials::create(fs::absolute(*folder)); });
 }
 
+// `catalog` is from the status, before it was rebuilt.
+void require_known(const Names& unlisted, const Json& catalog) {
+  for (const std::string& name : unlisted) {
+    if (std::ranges::count(catalog.value("holders", Names()), name) == 0 &&
+        catalog.value("problem", "").find(name) == std::string::npos)
+      throw std::runtime_error(
+          fmt::format("there is no machine {}; any other that was named is forgotten", name));
+  }
+}
+
 void add_forget(CLI::App& app) {
   struct Options {
     ClusterAddress where;
@@ -186,11 +196,15 @@ void add_forget(CLI::App& app) {
   command.callback([options] {
     Client client = options->where.connect();
     const Instant deadline = keeper::now() + 60s;
+    const Json catalog = client.poll("status", {{"jobs", false}}).value("catalog", Json::object());
     // The first try may rebuild the catalog from a copy that never had those machines.
     for (bool is_first = true;; is_first = false) {
       const Json answer =
           try_to_forget(client, options->machines, options->force, deadline - keeper::now(), is_first);
-      if (!answer.contains("again")) return drop_other_side(client, options->machines);
+      if (!answer.contains("again")) {
+        drop_other_side(client, options->machines);
+        return require_known(answer.value("unknown", Names()), catalog);
+      }
       if (keeper::now() > deadline) throw std::runtime_error(answer["again"].get<std::string>());
     }
   });

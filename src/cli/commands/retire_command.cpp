@@ -12,6 +12,8 @@ using keeper::now;
 
 namespace {
 
+constexpr std::ptrdiff_t most_witnesses = 2;  // which a keeper tells that it has retired
+
 struct RetireOptions {
   ClusterAddress where;
   Names machines;
@@ -26,7 +28,12 @@ class Retirement {
   void run() {
     // It is there from just before the keeper is stopped, so that the command can be repeated.
     const fs::path note = client_.dir() / ("retiring-" + keeper::plain_name(machine_));
-    if (const Names noted = keeper::read_addresses(note); noted.empty() || is_running(noted)) stop(note);
+    if (const Names noted = keeper::read_addresses(note); noted.empty() || is_running(noted)) {
+      stop(note);
+    } else if (may_have_crashed(noted)) {
+      keeper::discard(note);
+      throw std::runtime_error(machine_ + " is down; start it, or use troth forget");
+    }
     drop_host(client_.dir(), machine_);
     // The command may have been given no address but that machine's.
     client_ = Client(client_.dir(), keeper::read_addresses(note));
@@ -35,6 +42,25 @@ class Retirement {
   }
 
  private:
+  [[nodiscard]] static Names witnesses_among(const Names& noted) {
+    return {std::next(noted.begin()), noted.begin() + std::min(std::ssize(noted), 1 + most_witnesses)};
+  }
+
+  [[nodiscard]] bool may_have_crashed(const Names& noted) const {
+    const auto has_seen_it_go = [&](const std::string& witness) {
+      try {
+        const Json answer =
+            keeper::Connection(client_.tls(), witness).call("ping", {{"wants_farewells", true}});
+        return std::ranges::count(answer.value("farewells", Names()), machine_) > 0;
+      } catch (const keeper::NetworkError&) {
+        return false;
+      }
+    };
+    if (std::ranges::any_of(witnesses_among(noted), has_seen_it_go)) return false;
+    const Json status = Client(client_.dir(), noted).try_call("status", {{"jobs", false}}, 2s);
+    return status.contains("again") || is_in(status);
+  }
+
   // It may have joined anew, elsewhere, since the note was made.
   [[nodiscard]] bool is_running(const Names& noted) const {
     if (answers(noted.front())) return true;
@@ -92,7 +118,7 @@ class Retirement {
     }
     keeper::Connection keeper(client_.tls(), address);
     replace_whole_file(note, fmt::format("{}\n", fmt::join(addresses, "\n")));
-    std::string waiting = stop_keeper(keeper, {{"retire", true}});
+    std::string waiting = stop_keeper(keeper, {{"retire", true}, {"witnesses", witnesses_among(addresses)}});
     if (!waiting.empty()) keeper::discard(note);
     return waiting;
   }

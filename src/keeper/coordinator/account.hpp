@@ -55,6 +55,8 @@ class Account {
   Account(Parting parting, const Names& machines, Remainder remainder);
 
   [[nodiscard]] Parting parting() const { return parting_; }
+  // So they cannot be asked what they have.
+  [[nodiscard]] bool are_dead() const { return parting_ == Parting::drop || parting_ == Parting::forget; }
   [[nodiscard]] const std::set<std::string>& machines() const { return machines_; }
   // A row with other holders need not be entered.
   [[nodiscard]] bool concerns(const Names& holders) const;

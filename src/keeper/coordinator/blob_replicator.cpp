@@ -95,6 +95,9 @@ void BlobReplicator::list_need(Account& account, Need need) {
   const bool is_recorded = need.is_settled || need.holders == own;
   std::ranges::copy(own.empty() ? charge_.hints : own, std::back_inserter(need.holders));
   for (const auto& [name, condition] : conditions_) need.holders.push_back(name);
+  // The next try asks those that leave.
+  if (charge_.recorded && out_of_reach() && judged_version_ != roster.version() && !account.are_dead())
+    std::ranges::copy(account.machines(), std::back_inserter(need.holders));
   if (!account.concerns(need.holders)) return;
   need.detail = problem_;
   need.checked = confirmed();
@@ -104,7 +107,7 @@ void BlobReplicator::list_need(Account& account, Need need) {
   // One that has restarted since may have its files back, and so may one that is to be forgotten, if its disk
   // was only unmounted. One that is retiring has had its look.
   std::ranges::copy_if(charge_.lacking, std::back_inserter(need.lacking), [&](const std::string& name) {
-    return (account.parting() != Parting::forget || roster.is_retiring(name)) &&
+    return (account.parting() != Parting::forget || roster.is_retiring(name) || roster.departing() == name) &&
            (judged_version_ == roster.version() || condition_of(name).empty());
   });
   // The copy that is left may be the only one.
@@ -263,6 +266,7 @@ void BlobReplicator::advance() {
   try_->sources = having;
   if (!is_one_machine()) try_->disks = leadership_.disks;
   try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
+  try_->has_met_all = leadership_.roster.any_suspect().empty();
   try_->rereads = must_reread_;
   try_->marks = !charge_.recorded;
   try_->keeps_together = charge_.recorded
@@ -285,7 +289,8 @@ bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress
   if (!progress.keeps_together || wanted < 2 || progress.candidates.size() < 2) return false;
   try {
     return !progress.disks ||
-           !progress.disks->share(caller, progress.candidates[0].member, progress.candidates[1].member);
+           progress.disks->compare(caller, progress.candidates[0].member, progress.candidates[1].member) ==
+               DiskPairs::Kinship::none;
   } catch (const std::runtime_error&) {
     return false;
   }
@@ -311,10 +316,13 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
       continue;
     }
     try {
-      if (progress.disks && !holders.empty() && !last_resorts.contains(order[turn]) &&
-          progress.disks->share(caller, holders.front(), candidate.member)) {
+      using enum DiskPairs::Kinship;
+      const bool is_compared = progress.disks && !holders.empty() && !last_resorts.contains(order[turn]);
+      if (const auto kinship =
+              is_compared ? progress.disks->compare(caller, holders.front(), candidate.member) : none;
+          kinship != none) {
         // Even where the user allows it, it comes after all the others.
-        if (holders.front().one_disk || candidate.member.one_disk) {
+        if (kinship == likely || holders.front().one_disk || candidate.member.one_disk) {
           last_resorts.insert(progress.asking);
           order.push_back(progress.asking);
         } else {
@@ -402,7 +410,12 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   const bool may_return = std::ranges::any_of(charge_.copies, [&](const Copy& copy) {
     return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);
   });
-  lost_hash_ = may_return || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
+  // A catalog that has gone back names the holders of its time, so any machine may have the files.
+  has_searched_ = outcome.copies.empty() &&
+                  (has_searched_ || (ended->asks_all && ended->has_met_all && outcome.silent.empty()));
+  const bool must_search = charge_.recorded && !outcome.lost_hash.empty() && !may_return && !has_searched_;
+  lost_hash_ =
+      may_return || must_search || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
   conditions_ = outcome.conditions;
   const std::string shortfall = wanted > 1 ? leadership_.catalog_shortfall() : "";
   complete_ = conditions_.size() == wanted && shortfall.empty();
@@ -416,8 +429,9 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     turn_ += max_candidates;
     retry_at_ = now() + (lost_hash_.empty() || must_reread_ ? 1s : 30s);
   }
-  // Only a job that is being submitted or finished is worth a call to each machine of a large cluster.
-  must_ask_all_ = !outcome.sharing.empty() && !charge_.recorded;
+  // Otherwise only a job that is being submitted or finished is worth a call to each machine of a large
+  // cluster.
+  must_ask_all_ = must_search || (!outcome.sharing.empty() && !charge_.recorded);
   if (!outcome.sharing.empty() && ended->asks_all) {
     const Roster& roster = leadership_.roster;
     refuses_ = !charge_.recorded && !charge_.is_result && roster.count_up() == roster.entries().size() &&

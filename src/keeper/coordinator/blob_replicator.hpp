@@ -98,6 +98,7 @@ class BlobReplicator {
     Names sources;
     std::shared_ptr<DiskPairs> disks;  // none if the cluster is one machine
     bool asks_all = false;             // that are up
+    bool has_met_all = false;          // no machine was a suspect
     bool rereads = false;
     bool marks = false;
     bool keeps_together = false;
@@ -134,6 +135,7 @@ class BlobReplicator {
   std::string problem_;
   bool must_reread_ = false;
   bool must_ask_all_ = false;
+  bool has_searched_ = false;  // every machine, since a copy was last found
   bool refuses_ = false;
   unsigned unmarkings_ = 0;  // under way
   Action on_unmarked_;

@@ -10,6 +10,8 @@
 #include "folder/job_inputs.hpp"
 #include "folder/leftovers.hpp"
 #include "keeper/coordinator/job_page.hpp"
+#include "keeper/coordinator/stalled_account.hpp"
+#include "keeper/coordinator/stored_deletions.hpp"
 
 namespace troth::keeper {
 
@@ -21,34 +23,28 @@ namespace {
 constexpr std::size_t max_jobs = 20000;
 constexpr std::size_t max_total_submission_bytes = std::size_t{64} << 20;
 constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
+constexpr std::size_t set_aside_letters_in_page = 4096;
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
 constexpr Duration rest_for_each_job = 30us;
+constexpr Duration notes_patience = 2s;  // since a machine whose disk hangs never answers
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
 
 Json unended(const std::string& id) { return refusal("job " + id + " has not ended; cancel it first"); }
 
-std::set<std::string> kept_names_of(const JobRecord& job, const KeptFile& file) {
-  std::set<std::string> names;
-  for (const Blob& blob : file.blobs) names.insert(kept_name(job.submission.id, blob));
-  return names;
-}
-
-// Enters a checkpoint as the machines that are not to go read it now.
-void list_parts(const JobRecord& job, const Json& members, const Machine& asker, Account& account) {
-  std::vector<Need> parts(job.checkpoint.parts,
-                          {Need::Kind::checkpoint, job.submission.id, job.checkpointed_on});
-  for (const std::string& name : job.checkpointed_on) {
-    if (account.machines().contains(name)) continue;
-    run_logged([&] {
-      const std::string address =
-          name == asker.self.name ? asker.self.address : members.at("addresses").at(name).get<std::string>();
-      for (const std::uint32_t part : reread_parts(asker.caller, address, job.submission.id, job.checkpoint))
-        parts.at(part).checked.push_back(name);
-    });
+// The answer to "letters".
+Json list_emitted(const SetAside& entry, const Json& request, const Roster& roster) {
+  std::vector<Letter> letters;
+  const std::string wanted = request.value("name", "");
+  const std::size_t count = request.at("emitted") ? entry.emitted.size() : 0;
+  for (std::size_t index = request.value("after", std::size_t{0});
+       index < count && letters.size() < set_aside_letters_in_page; ++index) {
+    const auto& [letter, copies] = entry.emitted[index];
+    if (wanted.empty() || letter.name == wanted)
+      letters.emplace_back(letter).addresses = roster.addresses_of(copies);
   }
-  for (const Need& part : parts) account.enter(part);
+  return {{"letters", letters}, {"count", count}, {"state", "done"}, {"error", ""}};
 }
 
 // Whether its answer could differ if something were set aside.
@@ -63,9 +59,10 @@ bool needs_canvass(const Json& request) {
 
 Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& records) {
   Stored stored{read_jobs(records)};
+  stored.deleted = read_stored_deletions(records);
   for (const catalog::Record& record : records) {
     if (record.key == members_key) stored.members = Json::parse(record.value);
-    if (record.key == deletions_key) stored.deleted = Json::parse(record.value);
+    if (record.key.starts_with(inventory_prefix)) stored.inventory[record.key] = Json::parse(record.value);
     if (record.key == tainted_era_key) stored.tainted_era = Json::parse(record.value);
   }
   for (const JobRecord& job : stored.jobs) stored.submission_bytes += to_text(job.submission).size();
@@ -87,43 +84,7 @@ std::string Coordinator::digest_of(const Stored& stored) {
 
 std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines,
                                                  Machine& asker) {
-  const auto goes = [&](const Copy& copy) { return std::ranges::count(machines, copy.machine) > 0; };
-  // The catalog is about to be replaced, so a copy counts only if its machine has just read it.
-  std::map<std::string, std::set<std::string>> sound;
-  for (const JobRecord& job : stored.jobs) {
-    for (const KeptFile& file : stored.files_of(job)) {
-      if (std::ranges::none_of(file.copies, goes)) continue;
-      for (const Copy& copy : file.copies) {
-        if (!goes(copy)) sound[copy.machine].merge(kept_names_of(job, file));
-      }
-    }
-  }
-  for (auto& [machine, names] : sound) {
-    const std::set<std::string> wanted = std::exchange(names, {});
-    try {
-      names = machine == asker.self.name
-                  ? asker.blobs.sound_among(wanted)
-                  : asker.caller
-                        .call(stored.members.at("addresses").at(machine), "sound_among", {{"names", wanted}})
-                        .at("names")
-                        .get<std::set<std::string>>();
-    } catch (const std::exception& error) {
-      log_line(fmt::format("cannot ask {} what it keeps: {}", machine, error.what()));
-    }
-  }
-  Account account(Parting::forget, machines, {.is_up = [](const std::string&) { return true; }});
-  for (const JobRecord& job : stored.jobs) {
-    for (const KeptFile& file : stored.files_of(job)) {
-      Need need{has_ended(job.state) ? Need::Kind::result : Need::Kind::inputs, job.submission.id,
-                machines_of(file.copies)};
-      std::ranges::copy_if(need.holders, std::back_inserter(need.checked), [&](const std::string& name) {
-        return std::ranges::includes(sound[name], kept_names_of(job, file));
-      });
-      account.enter(need);
-    }
-    if (job.held && account.concerns(job.checkpointed_on)) list_parts(job, stored.members, asker, account);
-  }
-  return account.describe_loss();
+  return stalled_account(stored, stored.inventory, stored.members, machines, asker).describe_loss();
 }
 
 Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
@@ -145,7 +106,8 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
                   std::bind_front(&Repairer::abandon_segments, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
       deleted_(std::move(stored.deleted)),
-      repairer_(leadership_, jobs_, deleted_),
+      inventory_(ledger_, std::move(stored.inventory)),
+      repairer_(leadership_, jobs_, deleted_, inventory_),
       reign_(name_reign(leadership_.stamp.term)),
       submission_bytes_(stored.submission_bytes),
       on_deposed_(std::move(on_deposed)) {
@@ -156,7 +118,7 @@ Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog
   const auto is_unnamed = [](const JobRecord& record) { return record.life.empty(); };
   if (deleted_.upgrade.empty() && std::ranges::any_of(stored.jobs, is_unnamed)) {
     deleted_.upgrade = reign_;
-    ledger_.write(deletions_key, to_text(deleted_), [] {});
+    write_deletions(ledger_, deleted_);
   }
   leadership_.upgrade = deleted_.upgrade;
   for (JobRecord& record : stored.jobs) {
@@ -222,10 +184,18 @@ bool Coordinator::awaits_canvass(const Json& request) {
   return needs_canvass(request) && !has_receipt_for_present(request) && repairer_.is_canvassing();
 }
 
+// The cluster stops once `troth down` has its answer, and may as soon as `troth hold` has returned.
+bool Coordinator::awaits_notes(const Json& request) {
+  if (request.value("stopping", false)) return repairer_.is_telling_fates();
+  if (request.at("type") != "wait" || !request.value("current", false)) return false;
+  const Job* const job = find_job(JobName(request.at("job")).id, request.value("life", ""));
+  return job != nullptr && job->record().held && !departures_.take_inventory(*job);
+}
+
 void Coordinator::resume_put_off() {
-  for (const auto& [request, reply] : std::exchange(put_off_, {})) {
+  for (const auto& [request, reply, since] : std::exchange(put_off_, {})) {
     try {
-      handle(request, reply);
+      handle(request, reply, since);
     } catch (const std::exception& error) {
       reply(refusal(error.what()));
     }
@@ -273,9 +243,10 @@ void Coordinator::advance() {
   resume_put_off();
 }
 
-void Coordinator::handle(const Json& request, const Reply& reply) {
+void Coordinator::handle(const Json& request, const Reply& reply, Instant since) {
   const std::string type = request.at("type");
-  if (awaits_canvass(request)) return (void)put_off_.emplace_back(request, reply);
+  if (awaits_canvass(request) || (now() < since + notes_patience && awaits_notes(request)))
+    return (void)put_off_.emplace_back(request, reply, since);
   if (const Json permit = permits_.check(request, leadership_); !permit.is_null()) return reply(permit);
   if (type == "status" && request.value("census", false))
     return reply({{"up", roster_.count_settled()}, {"problem", catalog_problem()}});
@@ -315,26 +286,27 @@ Json Coordinator::locate(const Json& request) {
   }
   Names addresses;
   for (const KeptFile& file : kept_files(job->record())) {
-    if (std::ranges::count(file.blobs, request.at("hash").get<std::string>(), &Blob::hash) == 0) continue;
-    for (const Copy& copy : file.copies) {
-      if (const Roster::Entry* const entry = roster_.find(copy.machine);
-          entry != nullptr && entry->state != "down")
-        addresses.push_back(entry->report.member.address);
-    }
+    if (std::ranges::count(file.blobs, request.at("hash").get<std::string>(), &Blob::hash) > 0)
+      addresses = roster_.addresses_of(file.copies);
   }
   return {{"addresses", addresses}};
+}
+
+void Coordinator::handle_set_aside(const SetAside& entry, const Json& request, const Reply& reply) {
+  if (entry.may_have_more_emitted) return reply({{"again", entry.name + " is being read"}});
+  const std::string type = request.at("type");
+  if (type == "letters") return reply_from_catalog(list_emitted(entry, request, roster_), reply);
+  if (request.value("inputs", false)) return reply({{"inputs", nullptr}});
+  const bool has_any = !entry.result_blob.hash.empty() || (type == "wait" && !entry.emitted.empty());
+  reply_from_catalog(has_any ? summarize(entry) : refusal(lack_of_result(entry)), reply);
 }
 
 void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
   const std::string type = request.at("type");
   const JobName name(request.at("job"));
   const std::string& id = name.id;
-  if (const std::optional<SetAside> entry = find_set_aside(name)) {
-    return reply_from_catalog(entry->result_blob.hash.empty()
-                                  ? refusal("the catalog lost job " + entry->name + " before it had ended")
-                                  : summarize(*entry),
-                              reply);
-  }
+  if (const std::optional<SetAside> entry = find_set_aside(name))
+    return handle_set_aside(*entry, request, reply);
   const std::string life = name.key.empty() ? request.value("life", "") : name.key;
   Job* const job = find_job(id, life);
   Names namesakes;
@@ -405,7 +377,6 @@ std::string Coordinator::doubt_of(const std::string& id, const std::string& rece
 std::optional<SetAside> Coordinator::find_set_aside(const JobName& name) const {
   if (name.key.empty()) return std::nullopt;
   for (SetAside& entry : repairer_.set_aside(name.id)) {
-    if (entry.state == "unlisted") continue;
     if (JobName(entry.name).key == name.key || entry.result_blob.hash == name.key) return std::move(entry);
   }
   return std::nullopt;
@@ -436,6 +407,7 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
   for (const std::string& text : request.value("jobs", Names())) {
     const JobName name(text);
     if (const std::optional<SetAside> entry = find_set_aside(name)) {
+      if (entry->state == "unlisted") return reply_if_current(refusal(lack_of_result(*entry)), reply);
       if (!entry->is_life_sure && entry->is_being_read)
         return reply({{"again", entry->name + " is being read"}});
       const bool is_whole = entry->is_life_sure && JobName(entry->name).key == entry->life &&
@@ -483,8 +455,12 @@ void Coordinator::forget(const Names& machines, bool force, const Reply& reply) 
     if (!account.doubt().empty()) return reply({{"again", account.doubt()}});
     if (!account.lets_all_go()) return reply(refusal(account.describe_loss()));
   }
-  for (const std::string& name : machines) roster_.forget(name);
-  ledger_.confirm([reply] { reply(Json::object()); });
+  Json answer = Json::object();
+  for (const std::string& name : machines) {
+    if (!roster_.has_had(name)) answer["unknown"].push_back(name);
+    roster_.forget(name);
+  }
+  ledger_.confirm([reply, answer] { reply(answer); });
 }
 
 void Coordinator::retire(const std::string& machine, const Names& others, const Reply& reply) {
@@ -640,12 +616,6 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
   request_advance();
 }
 
-void Coordinator::record_deletion(const std::string& id, const std::string& life, const std::string& result) {
-  deleted_.add(id, life, result);
-  deleted_.trim();
-  ledger_.write(deletions_key, to_text(deleted_), [] {});
-}
-
 // `request` is as list_lives() gave it.
 void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
   if (const std::string token = request.value("token", ""); !token.empty())
@@ -657,7 +627,7 @@ void Coordinator::remove_set_aside(const Json& request, const Reply& reply) {
         deleted_.old_results.push_back(annex.blobs.front().hash);
     }
   }
-  record_deletion(request.at("job"), request.at("life"), request.at("result"));
+  record_deletion(ledger_, deleted_, request.at("job"), request.at("life"), request.at("result"));
   ledger_.confirm([this, reply] {
     repairer_.note_unwanted();
     reply(Json::object());
@@ -676,7 +646,7 @@ void Coordinator::remove(Job& job, const Reply& reply) {
     ledger_.write(tainted_era_key, to_text(era),
                   [this, era] { leadership_.tree.publish(tainted_era_key, era); });
   }
-  record_deletion(id, job.record().life, job.record().result.hash);
+  record_deletion(ledger_, deleted_, id, job.record().life, job.record().result.hash);
   erase_job(ledger_, job.record(), [this, id, reply] {
     erase(id);
     asked_at_.erase(id);

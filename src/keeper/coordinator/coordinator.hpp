@@ -19,6 +19,7 @@ class Coordinator {
     Json members;
     std::size_t submission_bytes = 0;
     Deletions deleted;
+    InventoryPages inventory;
     std::uint64_t tainted_era = 0;
   };
   [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
@@ -42,7 +43,7 @@ class Coordinator {
   // and the client then asks again. A request may arrive late or twice, so one that names a "life" applies to
   // that job alone. A "job" may be named as in set_aside.hpp. One with a "receipt" is refused if a plain id
   // is in doubt. It also takes the requests of folder/letter.hpp.
-  void handle(const Json& request, const Reply& reply);
+  void handle(const Json& request, const Reply& reply, Instant since = now());
   void tick();
   [[nodiscard]] const std::set<std::string>& founders() const { return roster_.founders(); }
   [[nodiscard]] const NamedAddresses& dropped() const { return roster_.dropped(); }
@@ -72,9 +73,11 @@ class Coordinator {
   bool admits(const Json& request, const Submission& submission, const Reply& reply);
   // Tells a keeper where a job's kept file with that "hash", or a "checkpoint" of its groups, lies now.
   [[nodiscard]] Json locate(const Json& request);
+  void handle_set_aside(const SetAside& entry, const Json& request, const Reply& reply);
   void handle_for_job(const Json& request, const Reply& reply);
   // Whether it is to wait until the machines have said what they keep.
   [[nodiscard]] bool awaits_canvass(const Json& request);
+  [[nodiscard]] bool awaits_notes(const Json& request);
   void resume_put_off();
   [[nodiscard]] bool has_receipt_for_present(const Json& request) const;
   // What is set aside, and might be meant by that id in place of the catalog's job.
@@ -96,7 +99,6 @@ class Coordinator {
   void reply_from_catalog(const Json& answer, const Reply& reply);
   void remove(Job& job, const Reply& reply);
   void remove_set_aside(const Json& request, const Reply& reply);
-  void record_deletion(const std::string& id, const std::string& life, const std::string& result);
   [[nodiscard]] Json summary_of(const Job& job) const;
   [[nodiscard]] Json status(const Json& request) const;
   void list_jobs(const Json& request, Json& status) const;
@@ -112,6 +114,7 @@ class Coordinator {
   HolderSpreader holder_spreader_{leadership_};
   Jobs jobs_;
   Deletions deleted_;
+  Inventory inventory_;
   Repairer repairer_;
   const std::string reign_;
   std::size_t submission_bytes_;
@@ -119,14 +122,14 @@ class Coordinator {
   // The jobs that have not ended and are not dormant. Only these cost anything at each report.
   JobsBySequence active_;
   JobQueue queue_{roster_, active_};
-  Departures departures_{leadership_, jobs_, active_, repairer_, reign_, on_deposed_};
+  Departures departures_{leadership_, jobs_, active_, repairer_, inventory_, reign_, on_deposed_};
   std::uint64_t last_sequence_ = 0;
   std::map<std::string, Instant>
       asked_at_;  // when a client last asked after each job that is not yet accepted
   MailDesk mail_desk_{leadership_, jobs_};
   Permits permits_;
   std::vector<Waiter> waiters_;
-  std::vector<std::pair<Json, Reply>> put_off_;  // until the machines have said what they keep
+  std::vector<std::tuple<Json, Reply, Instant>> put_off_;  // until the machines have said what they keep
 };
 
 }  // namespace troth::keeper

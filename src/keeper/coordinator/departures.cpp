@@ -15,14 +15,20 @@ constexpr Duration longest_gathering = 3s;
 constexpr Duration longest_listed_dead = 1h;
 constexpr Duration drop_period = 1s;
 
+// Groups that run make their next checkpoints.
+bool rests_with_groups(const Job& job) {
+  return !job.ended() && job.attempt() == nullptr && job.record().groups.checkpoints > 0;
+}
+
 }  // namespace
 
 Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active,
-                       Repairer& repairer, std::string reign, Action resign)
+                       Repairer& repairer, Inventory& inventory, std::string reign, Action resign)
     : leadership_(leadership),
       jobs_(jobs),
       active_(active),
       repairer_(repairer),
+      inventory_(inventory),
       reign_(std::move(reign)),
       resign_(std::move(resign)),
       may_resign_(!leadership.machine.leaves) {
@@ -215,6 +221,10 @@ Account Departures::account_for(Parting parting, const Names& machines) {
       trials_->list_need(*job, account);
   }
   repairer_.list_needs(account);
+  if (account.are_dead()) {
+    take_inventories();
+    inventory_.list_needs(account);
+  }
   if (parting == Parting::drain) list_duties(account);
   // Any machine may be taking the copies of a final cut, or holding the catalog for it.
   if (parting == Parting::halt && (!account.lets_all_go() || !have_jobs_stopped()))
@@ -270,12 +280,40 @@ GroupShelter* Departures::shelter_of(const Job& job) {
               .first->second;
 }
 
+bool Departures::take_inventory(const Job& job) {
+  GroupShelter* const shelter = rests_with_groups(job) ? shelter_of(job) : nullptr;
+  if (shelter == nullptr) return true;
+  shelter->advance();
+  if (!shelter->is_settled()) return false;
+  Holdings seen;
+  for (const auto& [group, copies] : shelter->latest()) {
+    for (const auto& [machine, copy] : copies) {
+      for (const std::uint32_t part : copy.parts) seen[name_of_part(copy.checkpoint(), part)].insert(machine);
+    }
+  }
+  inventory_.update({job.record().submission.id, job.record().life, true}, std::move(seen),
+                    [&roster = leadership_.roster](const std::string&, const std::string& machine) {
+                      return roster.find(machine) != nullptr && !roster.is_up(machine);
+                    });
+  return true;
+}
+
+void Departures::take_inventories() {
+  for (const auto& [sequence, job] : active_) take_inventory(*job);
+  for (const Lot& lot : inventory_.lots(true)) {
+    if (const Job* const job = leadership_.find_job(lot.job + "@" + lot.life);
+        job == nullptr || !rests_with_groups(*job))
+      inventory_.update(lot, {}, [](const std::string&, const std::string&) { return false; });
+  }
+}
+
 void Departures::tick() {
   take_census();
   std::erase_if(shelters_, [this](const auto& each) { return !active_.contains(each.first); });
   for (const auto& [sequence, job] : active_) {
     if (GroupShelter* const shelter = shelter_of(*job)) shelter->advance();
   }
+  take_inventories();
   if (now() < gathered_at_) return;
   release_drained();
   drop_dead();
@@ -290,7 +328,10 @@ void Departures::tick() {
   for (const auto& [name, leaver] : leaving_) {
     using enum Leaver::Stage;
     // If none stays, the catalog had better stay where it is.
-    if (leaver.cut_by && staying_ == 0 && !leaver.need.empty()) continue;
+    if (leaver.cut_by && staying_ == 0 && !leaver.need.empty()) {
+      if (all_halt()) listed[name] = Leaver{leaver.boot, halting};
+      continue;
+    }
     listed[name] = Leaver{leaver.boot, !leaver.cut_by ? retiring : leaver.need.empty() ? free : draining};
   }
   leadership_.tree.publish(departures_key, std::move(listed));

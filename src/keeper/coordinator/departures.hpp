@@ -20,7 +20,7 @@ class Departures {
  public:
   // Requires: the tree still has the last coordinator's board.
   Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active, Repairer& repairer,
-             std::string reign, Action resign);
+             Inventory& inventory, std::string reign, Action resign);
 
   // Tells the jobs that run what is asked of them.
   void advance();
@@ -30,6 +30,8 @@ class Departures {
   [[nodiscard]] Account account_for(Parting parting, const Names& machines);
   // Null unless the job has run, and has not ended.
   [[nodiscard]] GroupShelter* shelter_of(const Job& job);
+  // Has the catalog note where its groups' checkpoints lie, if it rests. Returns false if it is too soon.
+  bool take_inventory(const Job& job);
   // Why no attempt may begin, or "".
   [[nodiscard]] const std::string& hold_up() const { return hold_up_; }
   // Null if the machine has had no notice, and otherwise what it still waits for.
@@ -44,6 +46,7 @@ class Departures {
   };
 
   void take_census();
+  void take_inventories();
   [[nodiscard]] std::optional<Demand> demand_of(const Job& job) const;
   [[nodiscard]] bool should_resign() const;
   [[nodiscard]] bool have_jobs_stopped() const;
@@ -60,6 +63,7 @@ class Departures {
   const Jobs& jobs_;
   const JobsBySequence& active_;
   Repairer& repairer_;
+  Inventory& inventory_;
   const std::string reign_;
   const Action resign_;
   const bool may_resign_;  // not if it was elected although it was leaving

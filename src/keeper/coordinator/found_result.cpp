@@ -46,7 +46,7 @@ std::optional<std::string> FoundResult::objection(const std::vector<Copy>& copie
                      : fmt::format(
                            "the root's promise cannot be set: the job's program or an input is gone, and "
                            "the result that it had before the catalog went back {}; that is set aside as {}",
-                           why, name_result(result_.job, result_.life, result_.blob.hash));
+                           why, name_result(result_.job, "", result_.blob.hash));
     leadership_.wake();
   });
   // Letters that were being written are recorded by then.

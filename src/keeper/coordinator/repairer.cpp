@@ -26,6 +26,7 @@ void Repairer::advance() {
     return !job.repairing();
   });
   if (copier_.advance()) note_unwanted();  // so that machines report the new copies
+  if (is_inventory_due_) take_inventory();
   if (!last_visited_) return;
   auto next = jobs_.upper_bound(*last_visited_);
   for (; next != jobs_.end() && busy_.size() < max_repairs; ++next) {
@@ -65,6 +66,7 @@ void Repairer::tick() {
   advance();
   if (++ticks_since_release_ < least_release_ticks + jobs_.size() / jobs_for_each_further_tick) return;
   guard_set_aside();
+  take_inventory();
   release_files();
 }
 
@@ -81,12 +83,46 @@ void Repairer::guard_set_aside() {
   if (roster.any_suspect().empty()) copier_.take(entries);
 }
 
+void Repairer::take_inventory() {
+  is_inventory_due_ = false;
+  const Roster& roster = leadership_.roster;
+  std::map<Lot, Holdings> seen;
+  for (const Lot& lot : inventory_.lots(false)) seen[lot];
+  for (const auto& [name, entry] : roster.entries()) {
+    const std::vector<Stray>* const strays = strays_on(entry);
+    if (strays == nullptr) continue;
+    for (const Stray& stray : *strays) {
+      if ((stray.is_result || stray.is_annex) && !stray.is_provisional && is_set_aside(stray))
+        seen[{stray.job, stray.life, false, stray.token}][stray.blob.hash].insert(name);
+    }
+  }
+  for (auto& each : seen) {
+    const Lot& lot = each.first;
+    inventory_.update(lot, std::move(each.second), [&](const std::string& hash, const std::string& machine) {
+      const Roster::Entry* const entry = roster.find(machine);
+      if (entry == nullptr || strays_on(*entry) != nullptr ||
+          (entry->state == "up" && !entry->report.keeps_files))
+        return false;
+      const auto is_wanted_as = [&](bool result) {
+        return is_set_aside({.job = lot.job,
+                             .blob = {hash},
+                             .life = lot.life,
+                             .is_result = result,
+                             .is_annex = !result,
+                             .token = lot.token});
+      };
+      return is_wanted_as(true) && is_wanted_as(false);
+    });
+  }
+}
+
 // Tells machines which kept files are still wanted, and which jobs have been deleted. The other files belong
 // to jobs that have ended or been deleted, or have been replaced while their machine was away.
 void Repairer::release_files() {
   if (asked_.size() == Tree::fan_out || leadership_.is_ailing()) return;
   ticks_since_release_ = 0;
   note_superseded();
+  note_remade();
   std::vector<Release> releases = due_releases();
   if (releases.empty()) return;
   for (const Release& release : releases) asked_.insert(release.machine);
@@ -110,10 +146,34 @@ void Repairer::note_superseded() {
   }
 }
 
+// A job that the catalog had as unfinished may be done with the very result that was set aside, or deleted.
+void Repairer::note_remade() {
+  std::set hashes(deleted_.old_results.begin(), deleted_.old_results.end());
+  for (const auto* const more : {&superseded_results_, &once_superseded_})
+    hashes.insert(more->begin(), more->end());
+  if (hashes.empty()) return;
+  for (const auto& [id, job] : jobs_) {
+    const JobRecord& record = job->record();
+    if (record.state == "done" && hashes.contains(record.result.hash) && !is_early(record.life))
+      remade_.insert(record.result.hash);
+  }
+}
+
+std::uint64_t Repairer::count_fates() const {
+  return deleted_.count + superseded_.size() + superseded_results_.size() + remade_.size();
+}
+
+bool Repairer::is_telling_fates() {
+  note_remade();
+  if (count_fates() == deleted_.count) return false;
+  release_files();
+  return !asked_.empty();
+}
+
 // For a result that names no life. An earlier version's job that has not ended may yet make that very result.
 bool Repairer::has_successor(const Stray& stray) const {
   const auto found = jobs_.find(stray.job);
-  if (found == jobs_.end()) return std::ranges::count(deleted_.latest_ids, stray.job) > 0;
+  if (found == jobs_.end()) return deleted_.has_had_id(stray.job);
   const JobRecord& record = found->second->record();
   return !is_early(record.life) || (found->second->ended() && record.result.hash != stray.blob.hash);
 }
@@ -161,7 +221,7 @@ bool Repairer::is_spent(const Stray& stray) const {
     return std::ranges::count(deleted_.old_results, hash) > 0 ||
            (found != jobs_.end() && found->second->ended() && found->second->record().result.hash == hash);
   }
-  if (stray.life.empty() && std::ranges::count(deleted_.latest_ids, stray.job) > 0) return true;
+  if (stray.life.empty() && deleted_.has_had_id(stray.job)) return true;
   if (const std::string later = latest_deleted(stray.job); !later.empty() && began_before(stray.life, later))
     return true;
   if (stray.is_unaccepted && job_of(stray) == nullptr) return true;
@@ -233,15 +293,14 @@ std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
     if (strays == nullptr) continue;
     for (const Stray& stray : *strays) {
       if ((!id.empty() && stray.job != id) || !is_set_aside(stray)) continue;
-      const Job* const job = job_of(stray);
-      const bool is_taken = job != nullptr && (job->record().state == "done" || !job->ended());
-      found.push_back({name, stray, is_taken, job != nullptr});
+      found.push_back({name, stray, job_of(stray) != nullptr});
     }
   }
   return group_strays(found);
 }
 
 void Repairer::list_needs(Account& account) {
+  if (account.are_dead()) take_inventory();
   Names unheard;
   std::ranges::copy_if(account.machines(), std::back_inserter(unheard), [this](const std::string& name) {
     const Roster::Entry* const entry = leadership_.roster.find(name);
@@ -262,8 +321,12 @@ Sighting Repairer::sight_result(const std::string& life, const std::string& hash
     if (entry.state != "up" || !entry.report.keeps_files || strays == nullptr) continue;
     for (const Stray& stray : *strays) {
       if (stray.is_damaged) continue;
-      if (stray.is_result && stray.life == life && (hash.empty() || stray.blob.hash == hash))
-        found.emplace_back(name, stray);
+      if (stray.is_result && stray.life == life && (hash.empty() || stray.blob.hash == hash)) {
+        // No record has the size of one that is sought by its life alone.
+        const bool is_known = stray.is_sound || !hash.empty();
+        if (is_known) found.emplace_back(name, stray);
+        sighting.all_answered = sighting.all_answered && is_known;
+      }
       if (stray.is_annex && stray.life == life) sighting.annexes[stray.blob.hash].push_back(name);
     }
   }
@@ -318,12 +381,16 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       request["done"] = done_lives();
     }
     if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
-    if (const std::uint64_t count = deleted_.count + superseded_.size() + superseded_results_.size();
-        std::exchange(told.deletions, count) != count) {
+    if (std::exchange(told.deletions, count_fates()) != count_fates()) {
       Deletions gone = deleted_;
       for (const std::string& life : superseded_) gone.superseded.add(life);
       gone.superseded_results = superseded_results_;
+      for (const std::string& hash : remade_) {
+        gone.superseded_results.erase(hash);
+        std::erase(gone.old_results, hash);
+      }
       request["deleted"] = gone;
+      if (!remade_.empty()) request["remade"] = remade_;
     }
     if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
       Names wanted;
@@ -366,14 +433,17 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
   }
   if (answer.contains("knew_deleted")) {
     told.knew_deleted = answer["knew_deleted"];
+    once_superseded_.merge(answer.at("knew_superseded").get<std::set<std::string>>());
     for (const auto& [id, job] : jobs_) {
       if (told.knew_deleted.contains(job->record().life)) told.revived[job->record().life] = id;
     }
   }
   if (!answer.contains("strays")) return;
+  is_inventory_due_ = is_inventory_due_ || (!told.strays && !answer["strays"].empty());
   told.strays = answer["strays"].get<std::vector<Stray>>();
   for (const Stray& stray : *told.strays) {
-    if (stray.is_result && stray.life.empty() && has_successor(stray))
+    const bool is_not_its_jobs = job_of(stray) != nullptr && is_set_aside(stray);
+    if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))
       superseded_results_.insert(stray.blob.hash);
     if (!stray.is_result || stray.life.empty() || !stray.is_sound) continue;
     // Terms go back with the catalog, so the order of lives alone proves nothing.

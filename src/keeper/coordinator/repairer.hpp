@@ -8,6 +8,7 @@
 // hash as deleted, or has that very result secure on two other machines. Any other is set aside.
 #pragma once
 
+#include "keeper/coordinator/inventory.hpp"
 #include "keeper/coordinator/job.hpp"
 #include "keeper/coordinator/set_aside_copier.hpp"
 
@@ -17,8 +18,12 @@ using Jobs = std::map<std::string, std::unique_ptr<Job>>;
 
 class Repairer {
  public:
-  Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted)
-      : leadership_(leadership), jobs_(jobs), deleted_(deleted), lifetime_(leadership.machine.loop) {}
+  Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted, Inventory& inventory)
+      : leadership_(leadership),
+        jobs_(jobs),
+        deleted_(deleted),
+        inventory_(inventory),
+        lifetime_(leadership.machine.loop) {}
 
   // Goes on with the round, as far as there is room.
   void advance();
@@ -47,6 +52,8 @@ class Repairer {
   [[nodiscard]] bool is_canvassing();
   // The same for the first time in this reign, which is worth a longer wait.
   [[nodiscard]] bool is_first_canvassing();
+  // Tells machines which results a stopped cluster may give for an id. Returns whether that is under way.
+  [[nodiscard]] bool is_telling_fates();
   // Enters what is set aside, and what machines may have that have not answered.
   void list_needs(Account& account);
 
@@ -86,7 +93,11 @@ class Repairer {
   [[nodiscard]] std::string latest_deleted(const std::string& id) const;
   [[nodiscard]] bool has_successor(const Stray& stray) const;
   void note_superseded();
+  void note_remade();
+  // Grows with what every folder must know of jobs and results that no longer stand, or stand again.
+  [[nodiscard]] std::uint64_t count_fates() const;
   void guard_set_aside();
+  void take_inventory();
   [[nodiscard]] bool awaits_any() const;
   void note_answer(const std::string& machine, const Json& answer);
   void send(const Release& release);
@@ -94,6 +105,8 @@ class Repairer {
   Leadership& leadership_;
   const Jobs& jobs_;
   const Deletions& deleted_;
+  Inventory& inventory_;
+  bool is_inventory_due_ = false;
   Lifetime lifetime_;
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;
@@ -102,7 +115,9 @@ class Repairer {
   std::map<std::string, Told> told_;
   std::map<std::string, Lost> lost_;          // by life
   std::set<std::string> superseded_;          // those lives whose id another job has had since
-  std::set<std::string> superseded_results_;  // the same for results that name no life, by hash
+  std::set<std::string> superseded_results_;  // by hash, where a life does not tell them from the job's
+  std::set<std::string> once_superseded_;     // those that folders had from earlier coordinators
+  std::set<std::string> remade_;              // those, or deleted ones, with which their jobs are done
   SetAsideCopier copier_{leadership_};
   std::uint64_t guarded_version_ = 0;  // of the roster
   std::optional<Instant> canvass_ends_;

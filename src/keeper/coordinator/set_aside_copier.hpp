@@ -20,17 +20,26 @@ class SetAsideCopier {
   void list_needs(const std::vector<SetAside>& entries, const Names& unheard, Account& account);
 
  private:
+  // Of small files that have the same holders, or of one other.
   struct Repair {
     std::unique_ptr<BlobReplicator> replicator;
+    std::size_t files = 1;
+    bool is_void = false;  // its files are to get others
     bool was_secure = false;
     bool is_in_account = false;
   };
 
   [[nodiscard]] bool lacks_a_copy(const KeptFile& file) const;
-  Repair& repair_of(const SetAside& entry, const KeptFile& file);
+  // For those that have none.
+  void begin_repairs(const SetAside& entry, const std::vector<KeptFile>& files);
+  [[nodiscard]] Repair& repair_of(const KeptFile& file) const {
+    return *repair_by_hash_.at(file.blobs.front().hash);
+  }
 
   Leadership& leadership_;
-  std::map<std::string, Repair> repairs_;  // by the kept file's name
+  std::map<std::string, std::shared_ptr<Repair>> repair_by_hash_;
+  std::vector<std::shared_ptr<Repair>> repairs_;  // the same, each once
+  std::set<std::string> missed_;                  // the hashes of files that have held up a batch
 };
 
 }  // namespace troth::keeper

@@ -18,6 +18,7 @@ class Supervisor {
     if (stakes_.insert(job).second) reporter_.request();
     if (has_board_) follow(job);
   }
+  [[nodiscard]] bool has_stakes() const { return !stakes_.empty(); }
   // Null unless this machine is in that attempt.
   [[nodiscard]] const JobGroups* groups_of(const std::string& job, const std::string& token) const {
     return jobs_.contains(job) && jobs_.at(job).token == token ? jobs_.at(job).groups.get() : nullptr;

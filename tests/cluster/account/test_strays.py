@@ -44,7 +44,7 @@ class StrayTest(SetAsideCase, MailCase):
         self.assertEqual(len(self.copies()), 5)
         self.troth("down")
         shutil.rmtree(self.out)
-        self.assertEqual(self.troth("result", f"{job}@{entry['life']}", "--out", self.out), "2\n")
+        self.assertEqual(self.troth("result", entry["name"], "--out", self.out), "2\n")
         self.assertEqual(self.written(), self.echoes())
 
     def test_a_message_that_the_catalog_has_lost_is_listed_before_its_name_takes_other_bytes(self) -> None:

@@ -19,9 +19,9 @@ class SharedDiskTest(ClusterTest):
         self.shared = self.disk("shared")
         self.dir = self.shared / "m0"
 
-    def disk(self, name: str) -> pathlib.Path:
+    def disk(self, name: str, source: str = "disk") -> pathlib.Path:
         (self.scratch / name).mkdir()
-        shell(f"mount -t tmpfs -o mode=700 disk {self.scratch / name}")
+        shell(f"mount -t tmpfs -o mode=700 {source} {self.scratch / name}")
         self.addCleanup(shell, f"umount --lazy {self.scratch / name}")
         return self.scratch / name
 
@@ -75,6 +75,24 @@ class SharedDiskTest(ClusterTest):
         self.troth("ready", "--machines", 3)
         for _ in range(3):
             self.assertIn("m2", self.finish())
+
+    def assert_lookalikes_come_last(self, *parts: pathlib.Path) -> None:
+        """Each keeper sees only its own of `parts`."""
+        for index, part in enumerate(parts):
+            self.keeper(index, self.shared, kernel="one", mounts=f"mount --bind {part} {self.shared}")
+        self.dir = self.scratch / "own/m2"
+        self.keeper(2, self.disk("own"))
+        self.troth("ready", "--machines", 3)
+        for _ in range(6):
+            self.assertIn("m2", self.finish())
+
+    def test_containers_on_one_volume_are_a_last_resort(self) -> None:
+        for name in "ab":
+            (self.shared / name).mkdir()
+        self.assert_lookalikes_come_last(self.shared / "a", self.shared / "b")
+
+    def test_exports_of_one_server_are_a_last_resort(self) -> None:
+        self.assert_lookalikes_come_last(*(self.disk(name, f"filer:/{name}") for name in "ab"))
 
     def test_one_disk_is_only_a_last_resort(self) -> None:
         for index in range(2):

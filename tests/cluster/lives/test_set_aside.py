@@ -130,8 +130,7 @@ class RestoreTest(SetAsideCase):
         self.back_up("m0")
         self.troth("up")
         self.release()
-        name = f"a@{self.wait('a')['life']}"
-        copy = pathlib.Path(self.job("a")["result_copies"][0]["path"])
+        copy = pathlib.Path(self.wait("a")["result_copies"][0]["path"])
         result = copy.read_bytes()
         self.restore("m0")
         if cancels:
@@ -147,7 +146,7 @@ class RestoreTest(SetAsideCase):
         self.troth("up")
         self.await_a_release()
         self.assertTrue(copy.exists())
-        return name
+        return f"a@{copy.suffix[1:]}"
 
     def test_a_done_result_outlives_a_catalog_that_has_its_job_as_cancelled(self) -> None:
         name = self.end_twice(cancels=True)

@@ -252,7 +252,7 @@ class DeliveryTest(MailCase, SetAsideCase):
             for job in jobs:
                 self.assert_refused(f"have {left} of job {job}'s 2 emitted files", "result", "--dir", self.dir, job)
 
-    def test_a_result_that_is_set_aside_misses_its_emitted_files(self) -> None:
+    def test_a_result_that_is_set_aside_comes_with_its_emitted_files(self) -> None:
         self.up()
         self.back_up("m0/catalog")
         self.troth("up")
@@ -261,7 +261,9 @@ class DeliveryTest(MailCase, SetAsideCase):
         self.restore("m0/catalog")
         self.troth("up")
         self.await_set_aside(name)
-        self.assert_refused("has lost 1 of the job's 1 emitted files", "result", "--dir", self.dir, name)
+        self.troth("result", name, "--out", self.out)
+        self.assertEqual(self.written(), {"answer": b"text", "result": b""})
+        shutil.rmtree(self.out)
         self.troth("down")
         self.troth("result", name, "--out", self.out)
         self.assertEqual(self.written(), {"answer": b"text", "result": b""})

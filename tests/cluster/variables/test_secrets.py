@@ -40,6 +40,19 @@ class SecretTest(ClusterTest):
         self.assertEqual(self.submit_secret("go"), "a")
         self.assert_refused("exists", "submit", "--dir", self.dir, "--id", "a", "--env", "TOKEN=x", "--", PROGRAM, "go")
 
+    def test_a_cached_copy_that_is_damaged_does_not_stay(self) -> None:
+        self.up()
+        self.await_checkpoint(self.submit_secret("go"))
+        self.troth("hold", "a")
+        (cached,) = files_with(self.secret, self.folder("m0") / "cache")
+        contents = cached.read_bytes()
+        self.troth("cancel", "a")
+        self.troth("delete", "a")
+        self.troth("down")
+        cached.write_bytes(b"t" + contents[1:])  # as a keeper that is killed leaves it, but for one bit
+        self.troth("up")
+        eventually("no file has it", lambda: not self.traces())
+
     def test_run_leaves_none_in_its_folder(self) -> None:
         self.environment["TOKEN"] = self.secret
         self.assertEqual(self.troth("run", "--machines", 3, "--workers", 1, "--", PROGRAM), "32\n")

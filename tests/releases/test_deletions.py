@@ -1,0 +1,51 @@
+"""What is left of an earlier release's job once it is deleted, or its cluster has stopped."""
+
+import unittest
+
+import test_releases
+from harness import eventually, files_with
+from isolation import isolate
+from record import TOKENS
+
+
+class LeftoverTest(test_releases.ReleasesTest):
+    def test_its_variables_are_in_no_file_if_the_cluster_stops_at_once(self) -> None:
+        def is_in_catalog(job: str) -> bool:
+            return any(files_with(TOKENS[job], folder) for folder in self.dir.glob("machines/*/catalog"))
+
+        self.unpack(test_releases.HERE / "180993d5/later.tar.xz")
+        self.troth("up", "--restored")
+        eventually("the ended jobs' have gone", lambda: not is_in_catalog("talked"))
+        self.troth("cancel", "talking")
+        self.troth("delete", "talking")
+        self.troth("down")
+        self.assertEqual(files_with(TOKENS["talking"], self.dir), [])
+
+    def test_a_machine_that_missed_many_deletions_drops_its_logs(self) -> None:
+        self.unpack(test_releases.HERE / "e7665cb/3.tar.xz")
+        self.troth("up")
+        self.release()
+        for job in ("running", "queued"):
+            self.wait(job)
+        self.kill_machines("m0")
+        blocker = self.submit("--until", self.scratch / "never")
+        for _ in range(128):
+            self.troth("cancel", self.submit())
+        self.troth("cancel", blocker)
+        self.troth("delete", "--all")
+        self.assertTrue((self.folder("m0") / "logs/short").exists())
+        self.troth("up")
+        eventually("they have gone", lambda: not (self.folder("m0") / "logs/short").exists())
+
+    def test_too_few_folders_do_not_vouch_for_the_files_that_a_result_only_counts(self) -> None:
+        self.unpack(test_releases.HERE / "180993d5/later.tar.xz")
+        lone = self.folder("m0") / "kept/node0"
+        for file in list(self.dir.glob("machines/m[12]/kept/*/talked.*")):
+            file.rename(lone / file.name)
+        self.assert_refused("may be another run's", "result", "--dir", self.folder("m0"), "talked", "--out", "one")
+        self.troth("result", "talked", "--out", "all")
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(defaultTest=[f"LeftoverTest.{name}" for name in vars(LeftoverTest) if "test_" in name], verbosity=2)
