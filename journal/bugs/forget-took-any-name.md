@@ -7,4 +7,4 @@
   Only the command's first try is checked, since that try may rebuild the catalog from a copy that lacks the machine.
 - **Test.** tests/keepers/test_commands.py, `test_a_name_that_no_machine_has_had_is_refused_and_a_forgotten_one_is_not`.
 - **Cost.** A machine that an earlier version forgot cannot be forgotten again.
-- **Left.** While the catalog is stalled, a wrong name beside the right ones passes.
+- **While the catalog is stalled** nobody can check. So the rebuilt one says which names it never had, and the command fails for any that was no holder either. The test is in tests/cluster/account/test_stalls.py.

@@ -1,0 +1,8 @@
+# An upgraded job's variables outlasted `delete` and `down`
+
+- **Found by** the model that took variables out of the catalog.
+- **Showed as** the secret in etcd's files until the next `up`.
+- **Cause.** The deletion asks for a new era, and returned before that began.
+- **Fix.** Each keeper answers the command's last request once every holder sits in the new era. It does not wait if a holder is down, nor for over 15 s.
+- **Test.** tests/releases/test_deletions.py.
+- **Cost.** One restart of etcd inside each such command.
