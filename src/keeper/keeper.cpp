@@ -79,6 +79,7 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .machine = machine.self.name,
       .address = machine.advertised_host,
       .translated_to = is_own_address(machine.advertised_host) ? "" : machine.listen_host,
+      .failure_domain = config.failure_domain,
       .ports = {config.ports.first, config.ports.last},
       .start = founder ? catalog::Start::create : otherwise,
       .expected_machines = std::max(config.founding_machines, 1U),

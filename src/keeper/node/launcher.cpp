@@ -233,7 +233,8 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .is_trunk = order.is_trunk,
       .job_width = order.job_width,
       .bundles = order.bundles,
-      .carries_mail = true};
+      .carries_mail = true,
+      .killing_kinds = order.killing_kinds};
   common.erase("domain");
   common_ = to_text(common).substr(1);
 }
