@@ -6,5 +6,6 @@
 
 **Fix.** The loop keeps such work, and tries again every 50 ms. A request that gets no second thread is served on its own.
 Waiting in `in_background` would be simpler, but the threads that use up the limit may themselves be waiting for the loop.
+A model testing this found that commands then called the cluster "not running", since the keeper hung up on a caller for whom it had no thread. The caller now waits.
 
 **Test.** tests/cluster/families/test_process_limit.py. **Cost.** None.

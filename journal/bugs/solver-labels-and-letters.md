@@ -9,6 +9,7 @@
 | `x north, y east`, `Axis order: YX`, `y axis points south`, `Coordinates in 1000 m` and `Divide z by 100` were ignored | A direction needed a word or mark after its axis, and only north and east counted. Orders had three letters, and no command was known. | Any direction beside an axis must be its own. Commands to scale, shift, swap or negate are questions. |
 
 Our first rule also took `x is positive west` for another order, which `--units` had settled until then. A test of that caught it.
+A model testing this fix then found that it refused `x runs west to east` and `Easting (X) Northing (Y)`, and that `cell_7_v2` passed, since only a label's last number was tried. Those are mended too.
 
 **Tests.** `LabelsThatHoldTheRowsNumbersMustBeInOrder`, `TwoOfALetteredSeriesAreNotTakenForParts`, and the lists in statements_test.cpp.
 

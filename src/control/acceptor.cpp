@@ -1,5 +1,6 @@
 #include "control/acceptor.hpp"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "control/thread_group.hpp"
@@ -16,8 +17,14 @@ void accept_connections(const Descriptor& listener, unsigned max_connections,
     if (socket < 0 && has_room && errno == EINVAL) return;
     if (socket < 0) {
       std::this_thread::sleep_for(10ms);  // callers wait in the kernel's queue until there is room
-    } else if (!threads.start([&serve, socket] { serve(Descriptor(socket)); })) {
-      const Descriptor no_thread_for_it(socket);
+      continue;
+    }
+    // A caller that was hung up on for lack of a thread would think that nothing runs here.
+    while (!threads.start([&serve, socket] { serve(Descriptor(socket)); })) {
+      if (pollfd shut{listener.get(), 0, 0}; ::poll(&shut, 1, 10) > 0) {
+        const Descriptor unserved(socket);
+        return;
+      }
     }
   }
 }

@@ -127,19 +127,25 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
 
 // The numbers in labels such as "cell_7", if those count the rows or are the mesh's tags, in any order.
 std::vector<double> numbers_within(Table rows, std::size_t column, const Mesh& mesh) {
-  std::vector<double> numbers;
-  while (rows.next_row()) {
-    std::vector<std::string> words = words_of(rows.field(column));
-    std::erase_if(words, [](const std::string& word) { return word[0] < '0' || word[0] > '9'; });
-    if (words.empty()) return {};
-    numbers.push_back(parse_number(words.back()).value_or(-1));
+  std::vector<std::vector<double>> by_place(8);
+  std::size_t count = 0;
+  for (; rows.next_row(); ++count) {
+    std::size_t place = 0;
+    for (const std::string& word : words_of(rows.field(column))) {
+      if (word[0] >= '0' && word[0] <= '9' && place < by_place.size())
+        by_place[place++].push_back(parse_number(word).value_or(-1));
+    }
   }
-  std::vector<double> sorted = numbers;
-  std::ranges::sort(sorted);
   const auto skips = [](double one, double next) { return next != one + 1; };
-  const bool count =
-      !sorted.empty() && sorted[0] <= 1 && std::ranges::adjacent_find(sorted, skips) == sorted.end();
-  return count || are_tags(numbers, mesh) ? numbers : std::vector<double>();
+  for (const std::vector<double>& numbers : by_place) {
+    if (numbers.empty() || numbers.size() != count) break;
+    std::vector<double> sorted = numbers;
+    std::ranges::sort(sorted);
+    if ((sorted[0] <= 1 && std::ranges::adjacent_find(sorted, skips) == sorted.end()) ||
+        are_tags(numbers, mesh))
+      return numbers;
+  }
+  return {};
 }
 
 // A table that is as long as both the cells and the points is taken for one of cells.

@@ -185,7 +185,7 @@ bool is_a_phrase(std::span<const Token> three) {
          });
 }
 
-bool has_any(const std::vector<Token>& tokens, std::string_view words) {
+bool has_any(std::span<const Token> tokens, std::string_view words) {
   return std::ranges::any_of(tokens, [&](const Token& token) { return is_among(words, token.word); });
 }
 
@@ -219,31 +219,48 @@ bool lists_another_order(const std::vector<Token>& tokens) {
   return false;
 }
 
+// 0 or 1 for a word that points against x or y, or else -1.
+int axis_against(const std::string& word) {
+  return word.starts_with("west") ? 0 : word.starts_with("south") ? 1 : -1;
+}
+
+// Whether the words after an axis give it another direction than its own. "North-south" is only a line.
+bool points_astray(int axis, std::span<const Token> rest) {
+  const auto line_of = [](const Token& token) {
+    return std::max(axis_of(token.word), axis_against(token.word));
+  };
+  const Token& first = rest[0];
+  if (is_among(" x y ", first.word)) return false;
+  if (axis_of(first.word) == 1 - axis) return true;
+  const std::size_t far = rest.size() > 2 && rest[1].word == "to" ? 2 : 1;
+  if (far < rest.size() && line_of(first) >= 0 && line_of(rest[far]) == line_of(first))
+    return line_of(first) == 1 - axis || (far == 2 && axis_against(rest[far].word) == axis);
+  const bool is_a_place = first.is_a_name() && rest.size() > 1 && !rest[1].follows(",;)");
+  return axis_against(first.word) >= 0 && !is_a_place;
+}
+
 // As "x is northing", "Y = east" and "y points south" do.
 bool turns_x_or_y(const std::vector<Token>& tokens) {
   for (std::size_t at = 0; at + 1 < tokens.size(); ++at) {
-    const bool in_list = at > 0 && is_among(" x y and ", tokens[at - 1].word);
-    if (!is_among(" x y ", tokens[at].word) || in_list) continue;
-    if (std::any_of(&tokens[at], tokens.data() + tokens.size(), [](const Token& token) {
-          return is_among(" swapped exchanged interchanged transposed ", token.word);
-        }))
+    const std::string before = at > 0 ? tokens[at - 1].word : "";
+    if (!is_among(" x y ", tokens[at].word) || is_among(" x y and ", before)) continue;
+    if (is_among(" swap swapped exchange flip flipped negate mirror mirrored ", before) ||
+        has_any(std::span(tokens).subspan(at), " swapped exchanged interchanged transposed "))
       return true;
-    if (at > 0 &&
-        is_among(" swap swapped exchange flip flipped negate mirror mirrored ", tokens[at - 1].word))
-      return true;
+    const int axis = axis_of(tokens[at].word);
     std::size_t next = at + 1;
     while (next + 1 < tokens.size() &&
-           is_among(" is the axis points pointing positive to toward towards runs increases increasing ",
-                    tokens[next].word))
+           is_among(
+               " is the axis points pointing positive due from to toward towards runs increases increasing ",
+               tokens[next].word))
       ++next;
     const Token& name = tokens[next];
-    // "Block X North" is a place.
-    const bool is_of_axis = next > at + 1 || name.follows(":=(>") ||
-                            (!name.follows(",;") && has_any(tokens, " x ") && has_any(tokens, " y "));
-    if (is_of_axis && !is_among(" x y ", name.word) &&
-        (axis_of(name.word) == 1 - axis_of(tokens[at].word) ||
-         (starts_as("south west", name.word) && tokens[next - 1].word != "positive" &&
-          (!name.is_a_name() || next + 1 == tokens.size() || tokens[next + 1].follows(",;)")))))
+    // "Block X North" is a place, and in "Easting (X) Northing (Y)" each name comes first.
+    const bool is_bare_pair = !name.follows(",;)]") && axis_of(before) != axis &&
+                              (tokens[at].follows("+") || (has_any(tokens, " x ") && has_any(tokens, " y ")));
+    const bool is_for_units = tokens[next - 1].word == "positive" && axis_against(name.word) >= 0;
+    if ((next > at + 1 || name.follows(":=(>") || is_bare_pair) && !is_for_units &&
+        points_astray(axis, std::span(tokens).subspan(next)))
       return true;
   }
   return false;

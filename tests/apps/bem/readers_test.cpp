@@ -806,6 +806,7 @@ TEST(RightHandSides, LabelsThatHoldTheRowsNumbersMustBeInOrder) {
   for (const std::string header : {"cell,f", "station,f", ",f"}) {
     EXPECT_THAT(refusal(listed, header + "\ncell_2,7\ncell_1,8\n"), HasSubstr("order")) << header;
     EXPECT_EQ(listed(header + "\ncell_1,7\ncell_2,8\n"), (Values{7, 8}));
+    EXPECT_THAT(refusal(listed, header + "\nc2_50Hz,7\nc1_50Hz,8\n"), HasSubstr("order")) << header;
     EXPECT_EQ(listed(header + "\nS204,7\nS17,8\n"), (Values{7, 8}));
   }
 }

@@ -64,6 +64,7 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
                                    "All elevations in m/100",
                                    "Coordinates in 1000 m",
                                    "Divide z by 100",
+                                   "Divide by 100",
                                    "Scale x and y by 0.5",
                                    "Add 500000 to x",
                                    "Einheit Fuss",
@@ -123,6 +124,9 @@ TEST(Statements, AnotherOrderIsQuotedOnOneLineOrSeveral) {
                            "# Frame: NWU",
                            "# y axis points south",
                            "# x -> west",
+                           "# y increases from north to south",
+                           "# +x north",
+                           "# x: south-north",
                            "# Swap x and y before use",
                            "# x is northing and y is easting\nx,y,z"}) {
     EXPECT_THAT(verdict(survey(head)), AllOf(HasSubstr("line 1"), HasSubstr("--columns"))) << head;
@@ -158,6 +162,13 @@ TEST(Statements, AColumnOfAnyNameMayStateAUnit) {
                                                                                     {"direction", "90"},
                                                                                     {"bed", "M"}})
     EXPECT_EQ(verdict(survey("x,y,z," + name, ',' + value)), "read");
+}
+
+TEST(Statements, TheUsualDirectionsAreRead) {
+  for (const std::string title :
+       {"x runs west to east, y runs south to north", "x: west-east", "y: north-south", "x east, y north",
+        "Easting (X) Northing (Y) Elevation (Z)", "Survey of Block X North"})
+    EXPECT_EQ(verdict(survey("# " + title + "\nx,y,z")), "read");
 }
 
 TEST(Statements, OrdinaryTitlesAreRead) {

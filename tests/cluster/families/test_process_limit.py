@@ -20,10 +20,12 @@ class ProcessLimitTest(ClusterTest):
         keepers, usual = self.keepers(), resource.getrlimit(resource.RLIMIT_NPROC)
         for keeper in keepers:
             resource.prlimit(keeper, resource.RLIMIT_NPROC, (1, usual[1]))
+        asking = self.start("status", "--dir", self.dir)
         time.sleep(4)
         self.assertLessEqual(set(keepers), set(self.processes()))
         for keeper in keepers:
             resource.prlimit(keeper, resource.RLIMIT_NPROC, usual)
+        self.assertNotIn("not running", asking.communicate()[1])
         self.release()
         self.assertEqual(self.wait(job)["result"], "hello")
         eventually("the same keepers are up", lambda: set(keepers) <= set(self.keepers()))
