@@ -36,8 +36,9 @@ struct Copy {
   std::vector<Record>
       damaged;               // only in one that was read back from etcd: what `table` lacks, as it was stored
   bool checksummed = false;  // the values in etcd are, as they were not up to 0.2.0
+  Version last_write = 0;    // only in one that was read back from etcd: its revision
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Copy, layout, seat, table, damaged, checksummed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Copy, layout, seat, table, damaged, checksummed, last_write)
 
 // A machine's Copy on its disk. One that no other machine shares is written twice, so that it outlives
 // damage.

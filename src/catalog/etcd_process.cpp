@@ -211,6 +211,7 @@ std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, 
   for (Record record : everything.records) {
     if (!record.key.starts_with(era)) continue;
     record.key.erase(0, era.size());
+    recovered.last_write = std::max(recovered.last_write, record.version);  // each leaves a receipt
     if (record.key == layout_key) recovered.layout = layout_in(record);
     if (!record.key.starts_with(records_folder)) continue;
     record.key.erase(0, std::string_view(records_folder).size());

@@ -173,6 +173,17 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
     }
     return copies;
   };
+  // Logs that lost their ends, or were backed up before their databases, lack writes that those have applied.
+  const auto take_any_later_database = [&](const Inventory& chosen, Copy& copy) {
+    for (const Inventory& other : sealed) {
+      if (other.era != chosen.era || other.applied <= chosen.position.second) continue;
+      if (!fetch(other).value && other.doubted) continue;
+      auto theirs = demand(fetch(other), other.offer).get<Copy>();
+      if (theirs.damaged.empty() && theirs.layout.token == copy.layout.token &&
+          theirs.last_write > copy.last_write)
+        copy = std::move(theirs);
+    }
+  };
   for (const Inventory& each : sealed) {
     if (each.progress() == sealed.front().progress() || can_vote(each, sealed.front())) begin_fetch(each);
   }
@@ -189,6 +200,7 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
       }
       if (copy.damaged.empty()) {
         settle_differences(copy, whole_copies_like(each, copy));
+        take_any_later_database(each, copy);
         return {std::move(copy), each};
       }
       if (!incomplete) incomplete = {std::move(copy), each};
@@ -244,10 +256,7 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
     if (seated != nullptr && each.unused_seats.contains(seated->seat)) continue;
     const bool lost_its_log =
         copy.layout.revision > 0 && each.progress() == std::pair(copy.layout.era, LogPosition());
-    // A crash can leave a database ahead of its own log, but not of the newest.
-    const bool lost_its_end =
-        std::pair(each.era, each.applied) > std::pair(newest.era, newest.position.second);
-    if (each.era == 0 || may_be_newer || lost_its_log || lost_its_end || each.progress() > newest.progress())
+    if (each.era == 0 || may_be_newer || lost_its_log || each.progress() > newest.progress())
       empty_handed.push_back(each.offer.machine);
   }
   if (std::pair(copy.layout.era, copy.layout.revision) > std::pair(plan.old.era, plan.old.revision)) {

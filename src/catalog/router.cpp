@@ -7,6 +7,7 @@ namespace {
 
 // The holder of files is locked through a try, and must be free before long to be sealed.
 constexpr Duration max_file_try = 3s;
+constexpr Duration max_relayed_try = 5s;  // which takes one of the threads that answer the other holders
 
 json file_question(const Layout& layout, Instant deadline) {
   // The holder gives up a little sooner than we do, so that its answer arrives.
@@ -26,7 +27,7 @@ Listing Router::read(const std::string& key, bool as_prefix, Instant deadline) {
     const Layout layout = peers_.layout();
     Listing listing;
     if (layout.etcd) {
-      listing = etcd_for(layout)->read(key, as_prefix, deadline);
+      listing = read_etcd(layout, key, as_prefix, deadline);
     } else if (layout.era != 0) {
       json question = file_question(layout, deadline);
       question.update({{"key", key}, {"as_prefix", as_prefix}});
@@ -41,6 +42,32 @@ Listing Router::read(const std::string& key, bool as_prefix, Instant deadline) {
     peers_.hurry();
   } while (network_.rest(deadline));
   return {};
+}
+
+Listing Router::read_etcd(const Layout& layout, const std::string& key, bool as_prefix, Instant deadline) {
+  if (has_failed_to_read_ && layout.find(machine_) == nullptr) {
+    std::vector<View> heard;
+    for (const Holder& voter : layout.voters()) {
+      if (std::optional<View> view = peers_.view_of(voter.machine, Peers::other_silence))
+        heard.push_back(std::move(*view));
+    }
+    if (heard.size() == 1 && heard.front().working) {
+      const json question{
+          {"key", key}, {"as_prefix", as_prefix}, {"nanoseconds", (deadline - now()).count()}};
+      const Answer answer = peers_.ask(heard.front().offer, "relay_read", question, deadline);
+      return answer.value ? answer.value->get<Listing>() : Listing{};
+    }
+  }
+  Listing listing = etcd_for(layout)->read(key, as_prefix, deadline);
+  has_failed_to_read_ = listing.status != Status::ok;
+  return listing;
+}
+
+Listing Router::relay_read(const json& question) {
+  const Layout layout = peers_.layout();
+  if (!layout.etcd) return {};
+  return etcd_for(layout)->read(question.at("key"), question.at("as_prefix"),
+                                std::min(deadline_in(question), now() + max_relayed_try));
 }
 
 Outcome Router::write(const Transaction& transaction, Instant deadline) {

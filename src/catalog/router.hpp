@@ -17,12 +17,16 @@ class Router final : public Backend {
   // What the first holder of an era of files does for a call, whether its own or another machine's.
   [[nodiscard]] Listing serve_read(const json& question);
   [[nodiscard]] Outcome serve_write(const json& question);
+  // What a member of etcd does for a machine that reaches no other, and so cannot ask two.
+  [[nodiscard]] Listing relay_read(const json& question);
 
   // Reads every record from this machine's etcd, which mends any that is damaged. Returns false if its
   // revisions are not those of the other members, which only a new member mends.
   [[nodiscard]] bool scrub(Instant deadline);
 
  private:
+  [[nodiscard]] Listing read_etcd(const Layout& layout, const std::string& key, bool as_prefix,
+                                  Instant deadline);
   [[nodiscard]] std::shared_ptr<EtcdStore> etcd_for(const Layout& layout);
   [[nodiscard]] std::vector<std::string> endpoints(const std::string& token, bool repeat);
 
@@ -32,6 +36,7 @@ class Router final : public Backend {
   Peers& peers_;
   Replica& replica_;
 
+  std::atomic<bool> has_failed_to_read_ = false;  // the last time that it asked etcd itself
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<EtcdStore>> etcd_;  // by token
 };

@@ -197,6 +197,7 @@ class OwnCatalog {
       return nullptr;
     }
     if (verb == "read") return router_.serve_read(question);
+    if (verb == "relay_read") return router_.relay_read(question);
     if (verb == "write") return router_.serve_write(question);
     if (verb == "fetch") return replica_.fetch(question.at("offer"));
     if (verb == "entries_at") return replica_.entries_at(question);

@@ -93,9 +93,14 @@ class LostWrites(ClusterTest):
         self.restart(zero_a_heading)
         self.assert_stalled(self.machines[0], "troth forget m0 m1")
 
-    def test_so_do_logs_that_end_in_zeros_before_their_databases_do(self) -> None:
+    def test_writes_that_every_log_lacks_are_taken_from_a_database(self) -> None:
         self.restart(zero_the_end, stored=True)
-        self.assert_stalled(self.machines[0], "troth forget m0 m1")
+        self.assertEqual(self.machines[0].keys(), JOBS)
+
+    def test_so_a_backup_opens_whose_logs_were_copied_before_its_databases(self) -> None:
+        zero_the_end(log_of(self.machines[2]))
+        self.restart(zero_the_end, third_lags=False, stored=True)
+        self.assertEqual(self.machines[0].keys(), JOBS)
 
     def test_a_gap_needs_no_operator_if_a_sound_log_is_as_new(self) -> None:
         self.restart(zero_a_heading, third_lags=False)

@@ -13,6 +13,10 @@ constexpr Duration calling_pause = 500ms;
 constexpr Duration straying_patience = 5s;
 constexpr const char* absent_calls = "";  // their key, which is no founder's
 
+std::string first_command(const Member& member) {
+  return member.address + "/" + member.name + "/" + member.dir;
+}
+
 }  // namespace
 
 std::string founds_at(const Machine& machine) {
@@ -22,7 +26,7 @@ std::string founds_at(const Machine& machine) {
   // A launcher tells an emptied machine of the others, and a port that the kernel chose does not come again.
   const bool has_fixed_port = config.ports.first != 0 || parse_endpoint(config.listen).port != 0;
   const bool needs_calling = has_fixed_port && !config.launched && config.machines_on_host == 1;
-  return needs_calling ? machine.self.name + "/" + machine.self.address : "";
+  return needs_calling ? first_command(machine.self) : "";
 }
 
 void Recall::tick(const std::set<std::string>& founders, const NamedAddresses& dropped) {
@@ -107,17 +111,16 @@ Duration Recall::call_absent(const std::string& name, const std::string& address
 
 Duration Recall::call_founder(const std::string& founder, bool even_if_forgotten) const {
   const std::size_t slash = founder.find('/');
-  const bool is_named = slash != std::string::npos;
-  const std::string address = resolve(is_named ? founder.substr(slash + 1) : founder).text();
+  const std::string address = resolve(founder.substr(0, slash)).text();
   const std::set<std::string> states = machine_.loop.ask([&] { return tree_.states_at(address); });
   const bool forgotten = states.empty();
   if (forgotten ? !even_if_forgotten : !states.contains("down")) return calling_pause;
   try {
     Connection keeper(machine_.tls, address, 1s);
     const std::string name = keeper.call("ping").at("name");
-    if (!is_named) {
+    if (slash == std::string::npos) {
       say_hello(keeper, forgotten, is_listed(name, address));
-    } else if (name == founder.substr(0, slash)) {
+    } else if (founder == first_command(keeper.call("member"))) {
       say_hello(keeper, false, true);
     }
   } catch (const NetworkError& error) {

@@ -11,7 +11,7 @@
 
 namespace troth::keeper {
 
-// For Member::founds_at. A founder with no --join gives NAME/ADDRESS, since only its name tells its first
+// For Member::founds_at. A founder with no --join gives ADDRESS/NAME/FOLDER, since only those tell its first
 // command from one that founds another cluster there.
 [[nodiscard]] std::string founds_at(const Machine& machine);
 

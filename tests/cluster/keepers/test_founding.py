@@ -129,8 +129,8 @@ class RecallTest(KeeperCase):
         self.troth("forget", "m0")
         self.assert_rejoins(job)
 
-    def found_alone(self, name: str) -> None:
-        own = ("--dir", self.folder("m0"), "--credentials", self.dir / "credentials", "--name", name)
+    def found_alone(self, name: str, folder: str = "m0") -> None:
+        own = ("--dir", self.folder(folder), "--credentials", self.dir / "credentials", "--name", name)
         self.succeed("keeper", *own, "--listen", FIRST, "--machines", 1, "--workers", 1, "--detach")
 
     def lose_a_lone_founder(self, machines: int) -> str:
@@ -158,13 +158,19 @@ class RecallTest(KeeperCase):
     def test_a_forgotten_founder_with_no_join_rejoins_with_its_first_command(self) -> None:
         self.assert_lone_founder_rejoins(3, forgotten=True)
 
-    def test_a_keeper_of_another_name_founds_a_new_cluster_in_its_place(self) -> None:
+    def assert_founds_anew(self, name: str, folder: str) -> None:
         self.lose_a_lone_founder(3)
         self.troth("forget", "m0")
-        self.found_alone("new")
-        self.succeed("ready", "--dir", self.folder("m0"), "--machines", 1)
-        machines = json.loads(self.succeed("status", "--dir", self.folder("m0"), "--json"))["machines"]
-        self.assertEqual([each["name"] for each in machines], ["new"])
+        self.found_alone(name, folder)
+        self.succeed("ready", "--dir", self.folder(folder), "--machines", 1)
+        machines = json.loads(self.succeed("status", "--dir", self.folder(folder), "--json"))["machines"]
+        self.assertEqual([each["name"] for each in machines], [name])
+
+    def test_a_keeper_of_another_name_founds_a_new_cluster_in_its_place(self) -> None:
+        self.assert_founds_anew("new", "m0")
+
+    def test_so_does_one_in_another_folder(self) -> None:
+        self.assert_founds_anew("m0", "m9")
 
     def test_a_founder_that_began_alone_rejoins_with_its_first_command(self) -> None:
         self.assert_lone_founder_rejoins(3)
