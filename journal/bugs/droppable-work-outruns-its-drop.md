@@ -12,4 +12,9 @@
 
 **Cost.** Up to as much again as the sweeps take, while inner scopes are being dropped.
 
-**Open.** A drop still takes a sweep for each change of machine, so an endless chain that changes machines more often can outrun it.
+## Between machines
+
+A drop still took a sweep for each change of machine. A task now has handles on the four outermost scopes around its own, so it learns of their drops at once. That costs up to four more handles in each such task.
+The test is `StepsThatChangeMachinesDoNotOutrunTheDrop`.
+
+**Left.** An endless chain can still outrun the drop of a scope that lies inside four others. To carry them all would take quadratic time.

@@ -11,3 +11,7 @@
 **Test.** `Dropping.ATaskThatReturnsATrialsFutureDoesNotKeepIt`.
 
 **Cost.** An entry in a hash table for each such task there.
+
+The test then hung on some seeds. The starting tasks were slight, and so had one rank, and an endless trial starved an earlier one. A trial's rank now ends with its spawner's number.
+
+**Left.** If the starting task has run on another machine than its result's home, nothing tells that task that the result has no reader.

@@ -130,13 +130,30 @@ future<Word> nested(Word word) { return spawn<unchanged>(spawn<retries>(droppabl
 future<Word> starts_a_trial(Word word) { return spawn<tail_calls>(droppable, word); }
 future<Word> started_by_tasks(const Arguments& /*unused*/) {
   std::vector<future<Word>> all;
-  for (Word word = 0; word < 5; ++word)
-    all.push_back(spawn<starts_a_trial>({.priority = word + 1, .pinned = true}, word));
+  for (Word word = 0; word < 5; ++word) all.push_back(spawn<starts_a_trial>({.pinned = true}, word));
   return spawn<index_of>(first_of<is_three>(std::move(all)));
 }
 
 TEST(Dropping, ATaskThatReturnsATrialsFutureDoesNotKeepIt) {
   run_under_faults(10, giving<started_by_tasks>(2));
+}
+
+future<Word> hop(Word step) {
+  spend(20us);
+  expect(step < 20'000, "the steps outran their drop");
+  return spawn<hop>({.place = on_machine(step), .pinned = true, .droppable = true}, step + 1);
+}
+future<Word> hops_unless_first(Word word) { return word == 0 ? spawn<long_step>(Word{2}) : hop(0); }
+future<Word> search_in_a_trial(const Arguments& none) {
+  return spawn<trials<hops_unless_first, 2>>(droppable, none);
+}
+
+TEST(Dropping, StepsThatChangeMachinesDoNotOutrunTheDrop) {
+  const Settings settings{.domains = 3, .shape = {1, 2}, .network = {.latency = 20us}};
+  for (Program program : {giving<trials<hops_unless_first, 2>>(0), giving<search_in_a_trial>(0)}) {
+    program.tasks = 5000;  // the steps of 200 ms
+    run_seeds(2, settings, program);
+  }
 }
 
 TEST(Dropping, WhatATaskSpawnsGoesWithIt) { run_under_faults(20, giving<trials<tail_calls, 5>>(2)); }

@@ -1,6 +1,7 @@
 // The record of an unfinished task. It lives in the domain's heap, so any node of the domain may run it.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "runtime/domain/cell.hpp"
@@ -91,7 +92,7 @@ struct Coroutine {
   std::uint64_t path_nanoseconds = 0;
   std::uint64_t spawned_nanoseconds = 0;  // the work expected of its children's families
   History history;
-  Cell* scope = nullptr;
+  Parcel* scopes = nullptr;
 };
 
 struct alignas(64) Task {
@@ -143,12 +144,17 @@ struct alignas(64) Task {
   [[nodiscard]] bool tied_to_node() const {
     return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0;
   }
-  // Null unless it may be dropped; see task/dropping.hpp.
-  [[nodiscard]] Cell* scope() const {
-    if ((spec.flags & TaskSpec::scoped) == 0) return nullptr;
-    if (coroutine != nullptr && coroutine->scope != nullptr) return coroutine->scope;
+  // None unless it may be dropped; see task/dropping.hpp. Its own is the last.
+  [[nodiscard]] std::span<Handle> scopes() const {
+    if ((spec.flags & TaskSpec::scoped) == 0) return {};
+    if (coroutine != nullptr && coroutine->scopes != nullptr) return coroutine->scopes->handles();
     const std::span<Handle> handles = arguments->handles();
-    return std::ranges::find(handles.rbegin(), handles.rend(), Role::scope, &Handle::role)->cell;
+    const auto is_scope = [](const Handle& handle) { return handle.role == Role::scope; };
+    const auto own = std::find_if(handles.rbegin(), handles.rend(), is_scope);
+    return {std::find_if_not(own, handles.rend(), is_scope).base(), own.base()};
+  }
+  [[nodiscard]] Cell* scope() const {
+    return (spec.flags & TaskSpec::scoped) != 0 ? scopes().back().cell : nullptr;
   }
   // Whether it has yet to repeat what it had done before a restore.
   [[nodiscard]] bool has_begun() const {
@@ -157,8 +163,9 @@ struct alignas(64) Task {
   }
   // A scope that is kept gets an empty value.
   [[nodiscard]] bool is_in_dropped_scope() const {
-    const Cell* const own = scope();
-    return own != nullptr && own->is_set() && own->value_bytes.load(relaxed) != 0;
+    return std::ranges::any_of(scopes(), [](const Handle& scope) {
+      return scope.cell->is_set() && scope.cell->value_bytes.load(relaxed) != 0;
+    });
   }
   [[nodiscard]] std::size_t input_bytes() {
     std::size_t bytes = arguments->total_bytes;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -21,15 +22,21 @@ struct ThreadSight {
     polling,  // for descriptors, with a time limit
     futex,    // for a lock or a signal of another thread's
     file,     // for a file system
-    other,    // as for a pipe, a socket or a child
+    other,    // as for a pipe, a socket or a child, or for SIGCONT
   };
 
   Wait wait = Wait::none;
   bool is_runtimes = false;
   double cpu_seconds = 0;
+  double limit_seconds = 0;  // after which a wait for descriptors ends by itself, if that is known
   std::uint64_t sleeps = 0;
   std::uint64_t traffic = 0;  // bytes that it has read and written, and pages that were read for it
 };
+
+// The kernel does not count what recv() and send() move, so only their wakeups show. Those that its time
+// limit explains do not count.
+[[nodiscard]] bool was_woken_by_data(const ThreadSight& before, const ThreadSight& after,
+                                     std::chrono::duration<double> between);
 
 // Marks the calling thread, and those that it starts, as running none of the program's code.
 void name_runtime_thread();

@@ -14,7 +14,6 @@ constexpr Duration between_looks = std::chrono::milliseconds(800);
 constexpr Duration long_file_wait = std::chrono::seconds(5);
 constexpr Duration long_at_work = std::chrono::seconds(10);
 constexpr Duration longest_break = std::chrono::minutes(5);
-constexpr std::uint64_t most_timeouts = 16;  // between two looks
 // Of a core. A loop that only polls takes less.
 constexpr double computing_share = 0.05;
 
@@ -29,8 +28,9 @@ TaskWatch::TaskWatch(const Domain& domain, std::string machine)
 const launch::Stillness& TaskWatch::look() {
   const Instant now = domain_.clock.now();
   if (now < looked_at_ + between_looks) return stillness_;
+  elapsed_ = now - std::exchange(looked_at_, now);
   // A machine that was paused has not been running its tasks meanwhile.
-  passed_ = std::min(now - std::exchange(looked_at_, now), 2 * between_looks);
+  passed_ = std::min(elapsed_, 2 * between_looks);
   earlier_sights_ = std::exchange(sights_, {});
   stillness_ = {};
   std::optional<Helpers> helpers;
@@ -93,13 +93,11 @@ TaskWatch::Life TaskWatch::life_of_thread(int id, const ThreadSight& sight) {
   const bool is_short_of_a_core = sight.wait == ThreadSight::Wait::none && !has_slept;
   const std::chrono::duration<double> used(sight.cpu_seconds - before.cpu_seconds);
   if (is_short_of_a_core || used >= computing_share * passed_) return Life::computes;
-  // The kernel does not count what recv() and send() move, so only their wakeups show.
   using enum ThreadSight::Wait;
-  const bool is_woken_by_data = sight.wait == polling
-                                    ? sight.sleeps - before.sleeps > most_timeouts
-                                    : has_slept && sight.wait == other && before.wait == other;
-  if (sight.traffic != before.traffic || is_woken_by_data) return Life::moves_data;
-  return has_slept || sight.wait == limited || sight.wait == polling ? Life::stirs : Life::still;
+  if (sight.traffic != before.traffic || was_woken_by_data(before, sight, elapsed_)) return Life::moves_data;
+  return has_slept || sight.wait == limited || sight.wait == polling || sight.limit_seconds != 0
+             ? Life::stirs
+             : Life::still;
 }
 
 TaskWatch::Life TaskWatch::life_of_processes(const std::vector<int>& children) {

@@ -47,7 +47,8 @@ class TaskWatch {
   const std::string machine_;
   std::vector<Watch> watches_;
   Instant looked_at_;
-  Duration passed_{};  // between the last two looks
+  Duration elapsed_{};  // between the last two looks
+  Duration passed_{};   // the part of that which counts for a task
   std::map<int, ThreadSight> sights_;
   std::map<int, ThreadSight> earlier_sights_;
   launch::Stillness stillness_;

@@ -18,6 +18,7 @@ constexpr std::chrono::microseconds eager_gap{200};
 constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::chrono::milliseconds writing_gap{5};
 constexpr std::chrono::microseconds groups_gap{50'000};
+constexpr std::chrono::milliseconds patience_with_trials{500};
 constexpr std::size_t most_named = 6;
 constexpr std::chrono::seconds group_patience_for_messages{6};
 
@@ -91,7 +92,9 @@ Supervisor::Supervisor(Worker& context, Host& host, Messenger& messenger, Claims
               messenger_.flush_without_patience();
             }});
   waves_.on(Inquiry::work, {.answer = [this] { return work(); }});
-  waves_.on(Inquiry::busy, {.answer = [this] { return Answer{{is_idle() ? 0U : 1U}}; }});
+  waves_.on(Inquiry::busy, {.answer = [this] {
+              return Answer{{is_idle() ? 0U : 1U, sweeper_.has_gate() ? 1U : 0U}};
+            }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
   waves_.on(Inquiry::tables, {.answer = [this] { return Answer{{sweeper_.close_tables() ? 1U : 0U}}; }});
   // First only the domains that hold one of the program's own promises answer, and then all.
@@ -199,6 +202,30 @@ Answer Supervisor::totals() {
           host_.opened_libraries()};
 }
 
+// Marked tasks, and a group's results, cross its border only when all is quiet.
+bool Supervisor::keeps_futures_from_readers() const {
+  if (!is_group() || result_ == nullptr) return groups_.any_unoffered() && !groups_.any_out();
+  const auto is_set = [](const Handle& output) { return !output.cell->away && output.cell->is_set(); };
+  const auto has_futures = [](const Handle& output) { return output.cell->value->handle_count != 0; };
+  return std::ranges::all_of(result_->handles(), is_set) &&
+         std::ranges::any_of(result_->handles(), has_futures);
+}
+
+// Droppable work may go on until a task beyond that border lets go of it, so both then run in the trunk.
+void Supervisor::let_trials_be_judged(Instant now) {
+  next_look_for_trials_ = keeps_futures_from_readers()
+                              ? std::min(next_look_for_trials_, now + patience_with_trials)
+                              : Instant::max();
+  if (now < next_look_for_trials_ || std::exchange(asks_if_busy_, true)) return;
+  waves_.ask(Inquiry::busy, {}, [this](const Answer& busy) {
+    asks_if_busy_ = false;
+    next_look_for_trials_ = Instant::max();
+    if (busy.sums[0] == 0 || busy.sums[1] == 0 || !keeps_futures_from_readers()) return;
+    is_group() ? domain_.fail("a group's result may hold the future of droppable work")
+               : groups_.run_unoffered();
+  });
+}
+
 void Supervisor::tend(Instant now) {
   stall_breaker_.tend(now);
   mail_.tend();
@@ -210,6 +237,7 @@ void Supervisor::tend(Instant now) {
       groups_.end_patience(busy.sums[0] != 0);
     });
   }
+  let_trials_be_judged(now);
   const bool was_writing = writer_.has_pieces_left();
   writer_.tend();
   if (was_writing && !writer_.has_pieces_left()) {

@@ -68,6 +68,8 @@ class Supervisor {
   [[nodiscard]] bool is_group() const { return domain_.attempt.kind == Attempt::Kind::group; }
   [[nodiscard]] bool is_writing() const { return writer_.has_started() || ending_.has_values(); }
   [[nodiscard]] bool is_idle() const;
+  [[nodiscard]] bool keeps_futures_from_readers() const;
+  void let_trials_be_judged(Instant now);
   std::optional<Answer> when_idle();
   [[nodiscard]] Answer work() const;
   void look_for_work(std::optional<Answer> before);
@@ -107,6 +109,7 @@ class Supervisor {
   bool awaits_frees_ = false;  // the last pieces were dropped after the present waves began
   Instant started_at_;
   Instant result_at_;
+  Instant next_look_for_trials_ = Instant::max();
   Instant next_look_ = Instant::max();  // for tasks that have outlasted the root's value
   Instant next_wave_ = Instant::max();
   std::optional<std::uint64_t> balanced_at_;  // the count of messages, if the last wave found none in flight

@@ -16,6 +16,7 @@
 #include "runtime/guest/children.hpp"
 #include "runtime/guest/forked_heap.hpp"
 #include "runtime/guest/identity.hpp"
+#include "runtime/guest/killed_children.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/notice.hpp"
 #include "runtime/guest/open_files.hpp"
@@ -216,6 +217,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
     leave_notice_to_keeper(processes.files.indivisible() >= 0);
+    watch_for_killed_children(launch.control_fd, launch.killing_kinds);
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));

@@ -22,6 +22,7 @@
 #include "runtime/budget/lock_waiters.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/inspect/crash.hpp"
+#include "runtime/inspect/lock_deadlock.hpp"
 #include "runtime/inspect/memory_census.hpp"
 #include "runtime/inspect/output_files.hpp"
 
@@ -119,16 +120,17 @@ void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const
           {"places_inputs", true}});
   }
   if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
-  listener_ = std::thread([this, nodes] { listen(nodes); });
+  listener_ = std::thread([this, nodes, serving = thread_id()] { listen(nodes, serving); });
 }
 
-void ProcessHost::listen(const std::vector<pid_t>& nodes) {
+void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {
   note_runtime_thread();
   std::vector<pollfd> watched{{has_keeper() ? launch_.control_fd : ending_, POLLIN, 0}};
   for (const pid_t pid : std::span(nodes).subspan(1)) {
     watched.push_back({open_exit_watch(pid), POLLIN, 0});
   }
   std::string unread;
+  LockDeadlock locks(domain_, serving_thread);
   for (Instant next_progress;;) {
     poll(watched.data(), watched.size(), progress_interval.count());
     if (ended_.load()) return;
@@ -142,7 +144,10 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes) {
       if (has_keeper() && was_killed(nodes[node])) (void)raise(SIGKILL);
       leave("");
     }
-    if (!has_keeper()) continue;
+    if (!has_keeper()) {
+      if (const std::string deadlock = locks.look(); !deadlock.empty()) failed(deadlock);
+      continue;
+    }
     if (watched[0].revents != 0) {
       std::array<char, 4096> chunk{};
       const ssize_t size = read(launch_.control_fd, chunk.data(), chunk.size());
@@ -356,7 +361,10 @@ void ProcessHost::failed(std::string_view cause) {
   if (domain_.may_fit_without_groups()) return groups_failed(cause);
   const std::string error = std::string(cause) + (domain_.budget.has_failed() ? memory_census(domain_) : "");
   if (!has_keeper()) leave(error);
-  tell({{"type", "failed"}, {"error", error}, {"no_memory", domain_.budget.has_failed()}});
+  tell({{"type", "failed"},
+        {"error", error},
+        {"no_memory", domain_.budget.has_failed()},
+        {"no_disk", domain_.store.lacked_disk_bytes.load() != 0 && !domain_.attempt.disk->is_in_memory()}});
 }
 
 void ProcessHost::stop_if_input_was_misused() {

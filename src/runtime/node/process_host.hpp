@@ -73,7 +73,7 @@ class ProcessHost final : public Host {
  private:
   [[nodiscard]] bool has_keeper() const { return launch_.control_fd >= 0; }
   void tell(const nlohmann::json& message);
-  void listen(const std::vector<pid_t>& nodes);
+  void listen(const std::vector<pid_t>& nodes, int serving_thread);
   void obey(const nlohmann::json& order);
   void tell_part(const char* type, Epoch epoch, const SavedPart& part);
   void tell_progress();

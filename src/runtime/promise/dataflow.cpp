@@ -127,8 +127,9 @@ void Dataflow::watch(Task& task) {
 }
 
 void Dataflow::follow_scope(const Task& task) {
-  Cell* const scope = task.scope();
-  if (scope != nullptr && scope->away && !scope->is_set()) want(*scope, task.spec.priority);
+  for (const Handle& scope : task.scopes()) {
+    if (scope.cell->away && !scope.cell->is_set()) want(*scope.cell, task.spec.priority);
+  }
 }
 
 void Dataflow::stop_watching(Task& task) { domain().watched.lock(*this, task.spec.name)->erase(&task); }

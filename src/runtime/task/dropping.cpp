@@ -10,6 +10,7 @@ using namespace std::string_view_literals;
 
 // No exception's message has a null character.
 constexpr std::string_view dropped_text = "the task was dropped, since nobody could read its result\0"sv;
+constexpr std::size_t most_outer_scopes = 4;
 constexpr std::size_t most_swept_at_once = 2048;
 
 // Returns true if the task then waits for nothing, and so is the caller's. Otherwise it may become ready with
@@ -30,6 +31,11 @@ bool take_if_unneeded(Task& task, bool closes_tables) {
   return is_unneeded && !task.has_begun() && stop_waiting(task);
 }
 
+Handle retained(const Handle& scope) {
+  ThreadContext::retain(*scope.cell);
+  return {scope.cell, Role::scope};
+}
+
 bool is_inner_gate(const Task* task) { return task->spec.duty() == Duty::gate && task->scope() != nullptr; }
 
 }  // namespace
@@ -38,29 +44,30 @@ bool has_no_reader(const Task& task) {
   return !task.result->away && (task.result->references.load(std::memory_order_acquire) & ~linked_bit) == 1;
 }
 
-void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch epoch, Cell* outer) {
-  Parcel& arguments = *flow.new_parcel({.handles = outer != nullptr ? 3U : 2U});
+void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch epoch,
+                std::span<const Handle> outer) {
+  Parcel& arguments = *flow.new_parcel({.handles = 2 + outer.size()});
   arguments.handles()[0] = {&cells.input, Role::input};
   arguments.handles()[1] = {&cells.scope, Role::future};
   spec.flags = TaskSpec::watched;
-  if (outer != nullptr) {
-    ThreadContext::retain(*outer);
-    arguments.handles()[2] = {outer, Role::scope};
-    spec.flags |= TaskSpec::scoped;
-  }
+  std::ranges::transform(outer, arguments.handles().begin() + 2, retained);
+  if (!outer.empty()) spec.flags |= TaskSpec::scoped;
   spec.make_prompt();
   Task& gate = flow.new_task(spec.on_duty(duty), arguments);
   gate.result = &cells.result;
   flow.admit(gate, epoch);
 }
 
-Parcel& with_scope(ThreadContext& context, Parcel& arguments, Cell& scope) {
+Parcel& with_scopes(ThreadContext& context, Parcel& arguments, std::span<const Handle> outer, Cell* own) {
+  if (own != nullptr) outer = outer.first(std::min(outer.size(), most_outer_scopes));
   std::size_t buffer_bytes = 0;
   for (const Slice& slice : arguments.buffers()) buffer_bytes += slice.size;
-  Parcel& longer = *context.new_bare_parcel(
-      {arguments.handle_count + std::size_t{1}, arguments.buffer_count, arguments.body_bytes, buffer_bytes});
+  Parcel& longer = *context.new_bare_parcel({arguments.handle_count + outer.size() + (own != nullptr ? 1 : 0),
+                                             arguments.buffer_count, arguments.body_bytes, buffer_bytes});
   const auto take = [](auto& entry) { return std::exchange(entry, {}); };
-  *std::ranges::transform(arguments.handles(), longer.handles().begin(), take).out = {&scope, Role::scope};
+  auto next = std::ranges::transform(arguments.handles(), longer.handles().begin(), take).out;
+  next = std::ranges::transform(outer, next, retained).out;
+  if (own != nullptr) *next = retained({own});
   std::ranges::transform(arguments.buffers(), longer.buffers().begin(), take);
   ThreadContext::copy_body(arguments, longer);
   context.release(arguments);
@@ -100,6 +107,15 @@ bool Sweeper::close_tables() {
   // groups.
   sweep(SIZE_MAX, domain_.attempt.kind != Attempt::Kind::group);
   return std::exchange(dropped_, 0) != 0 || (domain_.has_watched.load(relaxed) && !may_drop());
+}
+
+bool Sweeper::has_gate() const {
+  const auto is_gate = [](const Task* task) { return task->spec.duty() == Duty::gate; };
+  for (std::size_t shard = 0; shard < WatchedTasks::shard_count && domain_.has_watched.load(relaxed);
+       ++shard) {
+    if (std::ranges::any_of(*domain_.watched.lock(flow_, shard), is_gate)) return true;
+  }
+  return false;
 }
 
 void Sweeper::sweep(std::size_t most, bool closes_tables) {

@@ -6,6 +6,9 @@
 // that future, it is dropped, and that sets the scope's promise to an error. Every task of the scope has a
 // handle on this promise, and is dropped in turn. A gate that runs sets it to a value, and the rest runs on.
 //
+// A task also has handles on the outermost few of the scopes around its own. A drop passes from gate to gate
+// more slowly than a chain of droppable steps can move between machines.
+//
 // To a checkpoint, a task that is dropped has run and failed. journal/memo-and-dropping.md has the
 // alternatives.
 #pragma once
@@ -20,13 +23,13 @@ struct GateCells {
   Cell& input;
   Cell& scope;
 };
-// `outer` is the scope that the spawner is in, if any.
+// `outer` are the spawner's scopes.
 void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch epoch,
-                Cell* outer = nullptr);
+                std::span<const Handle> outer = {});
 inline Cell& guarded_scope(Task& gate) { return *gate.arguments->handles()[1].cell; }
 
-// Takes the arguments and a reference to `scope`, and returns both in one parcel.
-Parcel& with_scope(ThreadContext& context, Parcel& arguments, Cell& scope);
+// Takes the arguments, and returns them with the spawner's scopes and any that is the task's `own`.
+Parcel& with_scopes(ThreadContext& context, Parcel& arguments, std::span<const Handle> outer, Cell* own);
 
 // What a dropped task gives its readers. No task can catch it.
 Parcel& new_dropped_value(ThreadContext& context);
@@ -49,6 +52,8 @@ class Sweeper {
   bool is_settled();
   // For a job that would otherwise be deadlocked. Returns true if anything was dropped since the last call.
   bool close_tables();
+  // Whether droppable work that was spawned here is unfinished.
+  [[nodiscard]] bool has_gate() const;
 
  private:
   [[nodiscard]] bool may_drop() const;

@@ -200,7 +200,8 @@ Task& Worker::allocate_unusual(TaskSpec spec, Parcel& arguments, const hints& wi
   if ((spec.flags & (TaskSpec::leads | TaskSpec::follows)) != 0 &&
       (wishes.droppable || task_->scope() != nullptr))
     spec.flags &= ~(TaskSpec::group | TaskSpec::leads | TaskSpec::follows);
-  Cell* scope = nullptr;
+  std::span<Handle> outer;
+  Cell* own = nullptr;
   if (wishes.manner == detail::Manner::ask) {
     for (Handle& handle : handles) {
       if (handle.role == Role::input) handle.role = Role::later_input;
@@ -208,16 +209,16 @@ Task& Worker::allocate_unusual(TaskSpec spec, Parcel& arguments, const hints& wi
   } else if (!is_withheld(domain(), spec)) {
     const bool has_own = wishes.droppable && std::ranges::count(handles, Role::promise, &Handle::role) == 0 &&
                          !was_dropped_in_epoch(*task_);
-    scope = has_own ? &new_cell(domain().index, 1) : task_->scope();  // that reference is for the gate
+    outer = task_->scopes();
+    if (has_own) own = &new_cell(domain().index, 1);  // that reference is for the gate
   }
-  if (scope == nullptr) return allocate_task(spec, arguments);
-  retain(*scope);
+  if (own == nullptr && outer.empty()) return allocate_task(spec, arguments);
   spec.flags |= TaskSpec::scoped;
   const auto is_awaited = [](const Handle& handle) {
     return handle.role == Role::input && !handle.cell->is_set();
   };
   if (std::ranges::any_of(handles, is_awaited)) spec.flags |= TaskSpec::watched;
-  return allocate_task(spec, with_scope(*this, arguments, *scope));
+  return allocate_task(spec, with_scopes(*this, arguments, outer, own));
 }
 
 template <bool is_usual>
@@ -262,7 +263,7 @@ Cell* Worker::make_child(std::uint32_t kind, Parcel& given, const hints* wishes,
     const GateCells cells{shown, *child.result, *child.scope()};
     const TaskSpec spec = child.spec;
     submit(child, epoch_);
-    admit_gate(*this, spec, Duty::gate, cells, epoch_, task_->scope());
+    admit_gate(*this, spec, Duty::gate, cells, epoch_, task_->scopes());
     return &shown;
   }
   Cell& result = make_cell(child.start_domain, 2);

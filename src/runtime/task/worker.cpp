@@ -475,7 +475,7 @@ void Worker::finish(Task& task) {
     if (task.spec.keeps_worker()) residents_.remove(*task.coroutine, task.spec.kind);
     recorder_.discard(task.coroutine->history);
     if (HandleOrder* const order = task.coroutine->handle_order) order->destroy(*this);
-    if (Cell* const scope = task.coroutine->scope) release(*scope);
+    if (Parcel* const scopes = task.coroutine->scopes) release(*scopes);
     deallocate(std::exchange(task.coroutine, nullptr), sizeof(Coroutine));
   }
   Cell& result = *task.result;

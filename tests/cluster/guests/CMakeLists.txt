@@ -4,6 +4,7 @@ foreach(program IN ITEMS early_plugin tool_runner)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite IN ITEMS early_plugin)
+foreach(suite IN ITEMS early_plugin killed_children waits)
   troth_cluster_test(guests_${suite} -m unittest -v test_${suite})
 endforeach()
+troth_test(thread_sight_test UNSANITIZED SOURCES thread_sight_test.cpp LIBRARIES troth::troth)
