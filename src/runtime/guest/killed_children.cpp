@@ -97,7 +97,7 @@ void note_childs_end(pid_t child, int status) {
       line.data(), R"({{"type":"child_killed","kind":{},"task":"{:016x}","signal":{},"for_memory":{}}}{})",
       kind, task != nullptr ? task->spec.name : 0, signal, for_memory, '\n');
   TEMP_FAILURE_RETRY(write(child_watch->control_fd, line.data(), end - line.data()));
-  (void)raise(SIGKILL);
+  die_of_machines_fault();
 }
 
 }  // namespace troth::runtime

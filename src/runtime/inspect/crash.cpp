@@ -292,6 +292,11 @@ void report_crashes(int control_fd) {
   (void)std::at_quick_exit([] { on_exit_call(0, nullptr); });
 }
 
+void die_of_machines_fault() {
+  if (keeper_fd >= 0) (void)raise(SIGKILL);
+  end_process(1);
+}
+
 void note_node_process() { node_process = getpid(); }
 
 bool is_node_process() { return node_process == getpid(); }

@@ -14,6 +14,9 @@ class Worker;
 // usual.
 void report_crashes(int control_fd);
 
+// It is not held against the job, as a kill from outside is not. A direct run exits with 1.
+[[noreturn]] void die_of_machines_fault();
+
 // For a forked node. A process that a task has forked does not call it, and its death is not reported.
 void note_node_process();
 [[nodiscard]] bool is_node_process();

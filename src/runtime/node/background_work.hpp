@@ -3,10 +3,12 @@
 
 #include <functional>
 #include <future>
+#include <memory>
 #include <thread>
 #include <utility>
 
 #include "runtime/domain/thread_sight.hpp"
+#include "runtime/node/starting.hpp"
 
 namespace troth::runtime {
 
@@ -19,14 +21,15 @@ class BackgroundWork {
 
   // It begins when the last has ended.
   void start(std::function<void()> work) {
-    std::promise<void> ends;
-    std::future<void> before = std::exchange(ended_, ends.get_future());
-    std::thread([work = std::move(work), before = std::move(before), ends = std::move(ends)]() mutable {
+    const auto turn = std::make_shared<Turn>(Turn{std::move(work)});
+    turn->before = std::exchange(ended_, turn->ends.get_future());
+    const auto take_turn = [turn] {
       name_runtime_thread();
-      if (before.valid()) before.wait();
-      std::exchange(work, {})();
-      ends.set_value();
-    }).detach();
+      if (turn->before.valid()) turn->before.wait();
+      std::exchange(turn->work, {})();
+      turn->ends.set_value();
+    };
+    start_patiently([&] { std::thread(take_turn).detach(); });
   }
 
   void wait() const {
@@ -34,6 +37,12 @@ class BackgroundWork {
   }
 
  private:
+  struct Turn {
+    std::function<void()> work;
+    std::future<void> before{};
+    std::promise<void> ends{};
+  };
+
   std::future<void> ended_;
 };
 

@@ -7,6 +7,8 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/node/starting.hpp"
+
 namespace troth::runtime {
 
 class HelperThreads {
@@ -15,7 +17,7 @@ class HelperThreads {
   void run(std::size_t calls, const std::function<void()>& work) {
     std::unique_lock hold(lock_);
     while (threads_.size() < calls)
-      threads_.emplace_back([this](const std::stop_token& stop) { serve(stop); });
+      start_patiently([&] { threads_.emplace_back([this](const std::stop_token& stop) { serve(stop); }); });
     work_ = &work;
     unstarted_ = unfinished_ = calls;
     changed_.notify_all();

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "runtime/domain/thread_sight.hpp"
+#include "runtime/node/starting.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -51,7 +52,8 @@ void do_short_task() {
 
 Lateness LatenessProbe::take(Duration time) {
   const std::lock_guard hold(lock_);
-  if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  if (!thread_.joinable())
+    start_patiently([&] { thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); }); });
   until_ = ProbeClock::now() + time;
   wanted_.notify_one();
   return std::exchange(sums_, {});

@@ -26,6 +26,7 @@
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/process_host.hpp"
+#include "runtime/node/starting.hpp"
 #include "runtime/store/memory_disk.hpp"
 #include "runtime/store/scratch_disk.hpp"
 #include "runtime/task/process_domain.hpp"
@@ -168,8 +169,11 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
   (void)std::fflush(nullptr);
   for (std::uint32_t node = 1; node < launch.domains.at(launch.domain).nodes; ++node) {
     const int census_socket = libraries != nullptr ? libraries->add_node() : -1;
-    const pid_t pid = fork();
-    if (pid < 0) throw std::system_error(errno, std::generic_category(), "cannot start a node");
+    pid_t pid = 0;
+    start_patiently([&] {
+      pid = fork();
+      if (pid < 0) throw std::system_error(errno, std::generic_category());
+    });
     if (pid != 0) {
       if (libraries != nullptr) close(census_socket);
       nodes.push_back(pid);

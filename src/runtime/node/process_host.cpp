@@ -25,6 +25,7 @@
 #include "runtime/inspect/lock_deadlock.hpp"
 #include "runtime/inspect/memory_census.hpp"
 #include "runtime/inspect/output_files.hpp"
+#include "runtime/node/starting.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -120,7 +121,8 @@ void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const
           {"places_inputs", true}});
   }
   if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
-  listener_ = std::thread([this, nodes, serving = thread_id()] { listen(nodes, serving); });
+  start_patiently(
+      [&] { listener_ = std::thread([this, nodes, serving = thread_id()] { listen(nodes, serving); }); });
 }
 
 void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {

@@ -2,6 +2,8 @@
 
 #include "runtime/budget/lock_waiters.hpp"
 
+#include "runtime/node/starting.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -16,7 +18,8 @@ Standby::Standby(Domain& domain, Agent& agent, const WorkerPool::Shared& shared)
       shared_(shared),
       first_(domain, agent, domain.scheduler.workers() + 1),
       second_(domain, agent, domain.scheduler.workers() + 2) {
-  if (!domain.alone()) thread_ = std::jthread([this](const std::stop_token& stop) { stand_by(stop); });
+  if (!domain.alone())
+    start_patiently([&] { thread_ = std::jthread([this](const std::stop_token& stop) { stand_by(stop); }); });
 }
 
 std::optional<Poller>& Standby::begin_turn() {

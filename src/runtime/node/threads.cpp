@@ -15,6 +15,7 @@
 #include "runtime/node/prefaulter.hpp"
 #include "runtime/node/spin_brake.hpp"
 #include "runtime/node/standby.hpp"
+#include "runtime/node/starting.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -75,7 +76,7 @@ void Wakeups::await_agent_bell(Instant deadline, int descriptor) {
 void Threads::start_workers(std::uint32_t node) {
   const std::uint32_t count = domain_.attempt.topology.shape(domain_.index).workers;
   for (std::uint32_t i = 0; i < count; ++i)
-    workers_.emplace_back([this, thread = node * count + i] { work(thread); });
+    start_patiently([&] { workers_.emplace_back([this, thread = node * count + i] { work(thread); }); });
 }
 
 void Threads::stop() {
