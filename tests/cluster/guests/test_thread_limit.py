@@ -25,4 +25,4 @@ class ThreadLimitTest(ClusterTest):
         (self.scratch / "limit").unlink()
         report = self.wait(job)
         self.assertEqual(report["result"], "6765")
-        self.assertRegex(str(report["history"]), "SIGKILL")
+        self.assertRegex(str(report["history"]), "was killed")
