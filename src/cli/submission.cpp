@@ -372,8 +372,6 @@ void submit(Client& client, Parcel parcel, Duration patience, const std::functio
   }
 }
 
-bool lacked_standard_input(const Json& job) { return job.at("error") == keeper::unsent_input_error; }
-
 Json await_job(Client& client, const std::string& job, std::optional<Duration> patience,
                const std::function<void()>& check, EmittedFiles* emitted) {
   const Instant began = now();

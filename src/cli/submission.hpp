@@ -47,6 +47,7 @@ struct Parcel {
   std::shared_ptr<keeper::Draft> standard_input;       // as far as it has been read
   std::optional<keeper::Resumption> resumption;
   std::vector<LetterBatch> letters;  // of the jobs that it goes on from
+  bool starts_afresh = false;        // with nothing of those but their messages
 };
 
 // Finds and checksums the program and inputs. Needs no cluster.
@@ -59,9 +60,6 @@ void submit(Client& client, Parcel parcel, Duration patience, const std::functio
 // that may have room does not answer. Throws the `refusal` if none has.
 [[nodiscard]] Json upload_elsewhere(Client& client, const std::function<void(keeper::Connection&)>& put,
                                     const std::string& refusal);
-
-// Whether a job failed because its program read a standard input that had not been sent with it.
-[[nodiscard]] bool lacked_standard_input(const Json& job);
 
 // Returns the job's summary once it has ended, with the whole text of its result. Progress goes to stderr.
 // `check` is called every few seconds, and may throw. `emitted` gets each file as it comes.

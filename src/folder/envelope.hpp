@@ -13,6 +13,11 @@ namespace troth::keeper {
   return checkpoint_dir / (is_emitted ? "emitted" : "sent");
 }
 
+// It has the identity of the nodes that made the emitted files.
+[[nodiscard]] inline fs::path emitters_file(const fs::path& checkpoint_dir) {
+  return checkpoint_dir / "emitters";
+}
+
 struct DamagedEnvelope : std::runtime_error {
   using std::runtime_error::runtime_error;
 };

@@ -7,7 +7,8 @@
 //        courier copy          a task reads and prints through a copy of descriptor 0
 //        courier script STEP...  takes the steps in turn, and returns the messages
 //
-// A step is NAME=TEXT to emit, NAME to receive, or NAME:TEXT for a file of the result.
+// A step is NAME=TEXT to emit, NAME to receive, or NAME:TEXT for a file of the result. A TEXT
+// may be $VARIABLE.
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -62,8 +63,10 @@ troth::task<troth::report> follow_script(std::vector<std::string> steps) {
       report.text += text_of(co_await troth::receive(name));
       continue;
     }
-    Bytes bytes(step.size() - mark - 1);
-    step.copy(bytes.mutable_data(), bytes.size(), mark + 1);
+    // NOLINTNEXTLINE(concurrency-mt-unsafe)
+    const std::string text = step[mark + 1] == '$' ? std::getenv(&step[mark + 2]) : step.substr(mark + 1);
+    Bytes bytes(text.size());
+    text.copy(bytes.mutable_data(), bytes.size());
     if (step[mark] == ':') {
       report.files.push_back({name, bytes});
     } else {

@@ -2,6 +2,7 @@
 
 import os
 import pathlib
+import signal
 import subprocess
 from typing import Any
 
@@ -10,6 +11,7 @@ from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 TROTH = BIN / "troth"
 COURIER = BIN.parent / "tests/courier"
 SMALL = ("--workers", 1, "--nodes", 1, "--memory", "256M")
+RESUME = ("--checkpoint-dir", "saved", "--resume", "study", "--json")
 
 
 def texts_in(folder: pathlib.Path) -> dict[str, str]:
@@ -65,3 +67,22 @@ class CourierCase(ClusterTest):
         sender = self.start("send", "--dir", self.dir, job, name, "last")
         self.addCleanup(sender.communicate)
         self.addCleanup(sender.kill)
+
+
+class ResumingCase(CourierCase):
+    def begin(self, *steps: str) -> tuple["subprocess.Popen[str]", str]:
+        return self.start_run(*RESUME, "--", COURIER, "script", *steps)
+
+    def stop_after(self, file: str, run: "subprocess.Popen[str]", how: int = signal.SIGTERM) -> None:
+        eventually(f"{file} is written", (self.out / file).exists)
+        run.send_signal(how)
+        self.end_of(run)
+        eventually("nothing of it is left", lambda: not self.processes())
+
+    def await_text(self, file: str, text: str, run: "subprocess.Popen[str]") -> None:
+        eventually(f"{file} has {text}", lambda: run.poll() is not None or (self.out / file).read_text() == text)
+
+    def finish(self, *steps: str) -> "subprocess.CompletedProcess[str]":
+        run, job = self.begin(*steps)
+        self.tell_last(job, "go")
+        return self.end_of(run)

@@ -7,27 +7,11 @@ import shutil
 import signal
 import subprocess
 
-from courier_case import COURIER, SMALL, TROTH, CourierCase, texts_in
+from courier_case import COURIER, RESUME, SMALL, TROTH, CourierCase, ResumingCase, texts_in
 from harness import decay, eventually
 
-RESUME = ("--checkpoint-dir", "saved", "--resume", "study", "--json")
 
-
-class ResumeTest(CourierCase):
-    def begin(self, *steps: str) -> tuple["subprocess.Popen[str]", str]:
-        return self.start_run(*RESUME, "--", COURIER, "script", *steps)
-
-    def stop_after(self, file: str, run: "subprocess.Popen[str]", how: int = signal.SIGTERM) -> None:
-        eventually(f"{file} is written", (self.out / file).exists)
-        run.send_signal(how)
-        self.end_of(run)
-        eventually("nothing of it is left", lambda: not self.processes())
-
-    def finish(self, *steps: str) -> "subprocess.CompletedProcess[str]":
-        run, job = self.begin(*steps)
-        self.tell_last(job, "go")
-        return self.end_of(run)
-
+class ResumeTest(ResumingCase):
     def test_letters_outlive_a_cluster_that_had_no_checkpoint(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
         steps = ("read", "x=1", "go", "unread")

@@ -7,6 +7,7 @@
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
+#include "cli/launch/next_start.hpp"
 #include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
@@ -157,8 +158,8 @@ void run_send(const JobCommandOptions& options) {
   std::string follows;
   try {
     // `troth run` goes on with such a job under another id.
-    while (lacked_standard_input(job))
-      follows = std::exchange(job, inquire(id_with_input(job.at("id")))).at("life");
+    while (needs_next_start(job))
+      follows = std::exchange(job, inquire(id_of_next_start(job.at("id")))).at("life");
   } catch (const keeper::Refusal&) {
     client.try_another();
   }

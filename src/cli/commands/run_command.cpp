@@ -8,11 +8,11 @@
 #include "cli/launch/job_folder.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
+#include "cli/launch/next_start.hpp"
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/launch/resume.hpp"
 #include "cli/launch/slurm.hpp"
 #include "cli/launch/slurm_memory.hpp"
-#include "cli/launch/standard_input.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/trace/trace.hpp"
@@ -221,11 +221,7 @@ int run(RunOptions& options) {
   for (;;) {
     EmittedFiles emitted = files_of_run(client, parcel.submission.id, job_folder, options.out);
     const Json job = cluster.run(client, parcel, job_folder, emitted);
-    // As in a direct run, a pipe or terminal is read only for a program that wants it.
-    if (parcel.submission.lacks_standard_input && lacked_standard_input(job)) {
-      parcel = wrap_with_input(std::move(parcel), client, job, cluster.watch(job.at("id")));
-      continue;
-    }
+    if (prepare_next_start(parcel, client, job, cluster.watch(job.at("id")))) continue;
     const Handover handover = report(options, client, job, job_folder, emitted);
     cluster.let_go(job, handover);
     return handover.status;

@@ -50,6 +50,18 @@ bool has_letters(const fs::path& run) {
          !keeper::read_folder(keeper::lasting_envelopes(run, true)).empty();
 }
 
+bool letters_agree(const fs::path& one, const fs::path& other) {
+  for (const bool is_emitted : {false, true}) {
+    for (const fs::path& envelope : keeper::read_folder(keeper::lasting_envelopes(one, is_emitted))) {
+      const fs::path namesake = keeper::lasting_envelopes(other, is_emitted) / envelope.filename();
+      if (!fs::exists(namesake) || fs::equivalent(envelope, namesake)) continue;
+      const std::optional<keeper::Blob> first = contents_of(envelope);
+      if (first && contents_of(namesake).value_or(*first).hash != first->hash) return false;
+    }
+  }
+  return true;
+}
+
 bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) {
   // A job that still needs a lost message asks for it again.
   (void)inherit_kind(earlier, own, false);

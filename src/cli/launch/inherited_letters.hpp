@@ -5,8 +5,11 @@
 
 namespace troth::cli {
 
-// These three take the folders of runs, and throw std::system_error if one cannot be read.
+// These four take the folders of runs, and throw std::system_error if one cannot be read.
 [[nodiscard]] bool has_letters(const fs::path& run);
+
+// Whether no name has a sound envelope in each, with other bytes.
+[[nodiscard]] bool letters_agree(const fs::path& one, const fs::path& other);
 
 // Gives `own` a sound envelope for each letter of the `earlier` runs. Returns false if an emitted file has
 // none.

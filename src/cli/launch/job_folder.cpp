@@ -5,7 +5,7 @@
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
-#include "cli/launch/standard_input.hpp"
+#include "cli/launch/next_start.hpp"
 #include "cli/output.hpp"
 #include "cli/paths.hpp"
 #include "cli/submission.hpp"

@@ -175,6 +175,43 @@ void remove_run(const fs::path& run, keeper::Descriptor& lock) {
   keeper::discard(run);
 }
 
+// Of the nodes that made its emitted files or its checkpoint, or "".
+std::string identity_of(const fs::path& run, const std::string& job) {
+  for (const fs::path& store : stores_in(run)) {
+    if (const auto noted = CheckpointStore(store).committed(job)) return noted->identity;
+  }
+  return keeper::read_if_present(keeper::emitters_file(run)).value_or("");
+}
+
+// Runs whose work can go into one result.
+struct OnePast {
+  std::vector<fs::path> runs;
+  std::string identity;
+};
+
+// A run that began from the root beside another, or on other processors, may contradict it. The later one
+// stands, and the other is taken out of `abandoned`.
+OnePast choose_past(std::map<fs::path, Abandoned>& abandoned) {
+  std::set<std::pair<fs::file_time_type, fs::path>, std::greater<>> latest_first;
+  for (const auto& [run, held] : abandoned) {
+    if (!held.job.empty()) latest_first.emplace(fs::last_write_time(run / job_file), run);
+  }
+  OnePast past;
+  for (const auto& [time, run] : latest_first) {
+    const std::string identity = identity_of(run, abandoned.at(run).job);
+    if ((identity.empty() || past.identity.empty() || identity == past.identity) &&
+        std::ranges::all_of(past.runs, std::bind_front(letters_agree, run))) {
+      past.runs.push_back(run);
+      if (!identity.empty()) past.identity = identity;
+    } else {
+      remark("troth: {} is passed over, since a later run had other messages, files or processors\n",
+             run.string());
+      abandoned.erase(run);
+    }
+  }
+  return past;
+}
+
 std::optional<Resumption> take_over(const fs::path& own, const std::string& job) {
   // Slurm may start the next allocation while the last is still making its final cut.
   const auto drains = [](const fs::path& run) { return fs::exists(run / draining_file); };
@@ -182,17 +219,17 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
        keeper::now() < limit && std::ranges::any_of(runs_beside(own).held, drains); check_interrupt())
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   auto [abandoned, running] = runs_beside(own);
+  const auto [earlier, identity] = choose_past(abandoned);
   std::vector<Holding> holdings;
-  std::vector<fs::path> earlier;
-  for (const auto& [run, held] : abandoned) {
-    if (held.job.empty()) continue;
-    if (has_work(run)) require_same_files(run);
-    earlier.push_back(run);
-    for (const fs::path& store : stores_in(run)) holdings.push_back({store, held.job});
-  }
+  bool has_emitted = false;
   for (const fs::path& run : earlier) {
-    if (has_work(run)) inherit_file_notes(run, own);
+    for (const fs::path& store : stores_in(run)) holdings.push_back({store, abandoned.at(run).job});
+    if (!has_work(run)) continue;
+    require_same_files(run);
+    inherit_file_notes(run, own);
+    has_emitted = has_emitted || fs::exists(keeper::emitters_file(run));
   }
+  if (has_emitted) replace_whole_file(keeper::emitters_file(own), identity);
   // The letters come first, so that a run with any part has them all. Only the root can emit a lost one
   // again.
   const std::optional<Found> found =
@@ -205,9 +242,9 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
     for (const auto& [domain, held] : found->parts) abandoned.erase(held.run);
   }
   for (auto& [run, held] : abandoned) {
-    if (found || !has_checkpoint(run)) {
+    if (found || !has_work(run)) {
       remove_run(run, held.lock);
-    } else {
+    } else if (has_checkpoint(run)) {
       remark("troth: the checkpoint in {} is not whole, so the job starts from its root\n", run.string());
     }
   }
@@ -216,7 +253,8 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
     remark("troth: another run with this name still holds {}, so this one does not resume from there\n",
            run.string());
   }
-  return found ? std::optional(found->resumption) : std::nullopt;
+  if (found) return found->resumption;
+  return has_emitted ? std::optional(Resumption{.identity = identity}) : std::nullopt;
 }
 
 }  // namespace
@@ -268,7 +306,7 @@ LastingCheckpoints::~LastingCheckpoints() {
       }
     }
     // The job may yet go on from the checkpoint that this run began with.
-    const auto can_be_resumed = [this](const fs::path& run) { return run != folder_ && has_checkpoint(run); };
+    const auto can_be_resumed = [this](const fs::path& run) { return run != folder_ && has_work(run); };
     if (ending_ == "failed" && has_letters(folder_) &&
         std::ranges::any_of(keeper::read_folder(folder_.parent_path()), can_be_resumed)) {
       std::ranges::for_each(stores_in(folder_), keeper::discard);
@@ -306,12 +344,18 @@ void LastingCheckpoints::adopt(Parcel& parcel) const {
       continue;  // take_over() meets the same
     }
   }
+  for (const char* const name : {launch::resumed_variable, launch::file_notes_variable})
+    submission.environment.erase(name);
+  if (parcel.starts_afresh) {
+    fs::remove_all(keeper::lasting_envelopes(folder_, true));
+    fs::remove(keeper::emitters_file(folder_));
+  }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {
-      parcel.resumption = take_over(folder_, submission.id);
+      parcel.resumption = parcel.starts_afresh ? std::nullopt : take_over(folder_, submission.id);
       parcel.letters = letters_of(folder_);
       break;
     } catch (const std::system_error& error) {

@@ -5,6 +5,7 @@
 #include "cli/launch/job_folder.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
+#include "cli/launch/next_start.hpp"
 #include "cli/launch/repeater.hpp"
 #include "cli/launch/resume.hpp"
 #include "cli/launch/slurm_allocation.hpp"
@@ -197,9 +198,9 @@ class Task {
     plan_.checkpoints = LastingCheckpoints::folder_for(job, shared ? checkpoint_root() : "",
                                                        cluster_.settings.contains("checkpoint_dir"));
     prepare_to_resume(job);
-    // An input that has all come goes with the job, which then outlives this task.
-    if (standard_input_kind() == InputKind::whole) job.reads_standard_input = true;
     Parcel& parcel = parcel_.emplace(wrap(job));
+    // The loss of any node stops srun's input, and this one has the only copy of what has come.
+    add_input_if_it_ends(parcel);
     plan_.job = parcel.submission.id;
     plan_.limits = ask_memory_limits();
     plan_.order.credentials = credentials_in(meeting_.folder()).pack();
@@ -302,14 +303,14 @@ class Task {
       return await_delivery(client, emitted.emplace(files_of_run(client, id, plan_.job_folder, out_)), check);
     };
     Json job = await(meeting_.await("job", Instant::max()));
-    // As in a direct run, a pipe is read only for a program that wants it. Only the first task has it.
-    while (lacked_standard_input(job) &&
-           (parcel_ ? parcel_->submission.lacks_standard_input : await_first("job", job.at("id")))) {
+    // Only the first task has the parcel and the standard input.
+    while (needs_next_start(job)) {
       if (parcel_) {
         submitted_ = false;
-        parcel_ = wrap_with_input(*parcel_, client, job);
+        if (!prepare_next_start(*parcel_, client, job)) break;
         hand_in(client);
       } else {
+        if (!await_first("job", job.at("id"))) break;
         await_turn(client);
       }
       job = await(meeting_.await("job", Instant::max()));

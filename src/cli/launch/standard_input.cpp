@@ -6,9 +6,6 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
-#include <charconv>
-#include <cmath>
-#include "base/seconds.hpp"
 #include "cli/launch/slurm_allocation.hpp"
 #include "folder/job_inputs.hpp"
 
@@ -16,29 +13,11 @@ namespace troth::cli {
 
 namespace {
 
-constexpr std::string_view input_mark = "-input";
+constexpr std::uint64_t most_input_bytes = std::uint64_t{2} << 30;
 
-// 0 for a job's first start.
-unsigned restarts_of(const std::string& id) {
-  const std::size_t mark = id.rfind(input_mark);
-  if (mark == std::string::npos) return 0;
-  unsigned restarts = 1;
-  std::from_chars(id.data() + mark + input_mark.size(), id.data() + id.size(), restarts);
-  return restarts;
-}
-
-// main() may want only a line of an input that never ends. So it gets what comes within a moment, and is
-// started again if it wants more. For a pipe the moment and the size grow, so that those starts are few.
-void add_more_for_main(Parcel& parcel, unsigned restarts) {
-  const auto size = [&] { return parcel.standard_input ? parcel.standard_input->blob().bytes : 0; };
-  const std::uint64_t before = size();
-  const std::uint64_t most_bytes = std::max(16 * before, std::uint64_t{4} << 20);
-  const Duration moment = to_duration(0.25 * std::pow(::isatty(STDIN_FILENO) != 0 ? 1 : 1.5, restarts));
-  Instant deadline = Instant::max();
-  add_standard_input(parcel, [&] {
-    if (size() > before) deadline = std::min(deadline, keeper::now() + moment);
-    return size() >= most_bytes || keeper::now() > deadline;
-  });
+void withhold_beginning(Parcel& parcel) {
+  parcel.submission.inputs.erase(keeper::beginning_of_input);
+  std::erase_if(parcel.files, [&](const auto& file) { return file.second == parcel.standard_input->path(); });
 }
 
 }  // namespace
@@ -109,13 +88,12 @@ void add_standard_input(Parcel& parcel, const std::function<bool()>& has_enough)
     parcel.standard_input = std::make_shared<keeper::Draft>(fs::temp_directory_path());
   keeper::Draft& copy = *parcel.standard_input;
   const auto require_fit = [earlier = copy.blob().bytes](std::uint64_t bytes) {
-    if (earlier + bytes > std::uint64_t{2} << 30)
+    if (earlier + bytes > most_input_bytes)
       throw std::runtime_error("the standard input is over the limit of 2 GiB");
   };
   const bool is_whole =
       read_standard_input(require_fit, std::bind_front(&keeper::Draft::append, &copy), has_enough);
-  inputs.erase(keeper::beginning_of_input);
-  std::erase_if(parcel.files, [&](const auto& file) { return file.second == copy.path(); });
+  withhold_beginning(parcel);
   parcel.files.try_emplace(copy.blob().hash, copy.path());
   inputs[is_whole ? launch::standard_input : keeper::beginning_of_input] = copy.blob();
   parcel.submission.lacks_standard_input = !is_whole;
@@ -128,47 +106,20 @@ void add_standard_input(Parcel& parcel, const std::function<bool()>& has_enough)
                         input_of_srun(copy.blob()).value_or("/dev/null"));
 }
 
-std::string id_with_input(const std::string& id) {
-  const unsigned restarts = restarts_of(id);
-  return fmt::format("{}{}{}", id.substr(0, id.rfind(input_mark)), input_mark,
-                     restarts == 0 ? "" : std::to_string(restarts + 1));
-}
-
-bool is_start_of(const std::string& id, const std::string& first_id) {
-  return id == first_id || id.substr(0, id.rfind(input_mark)) == first_id;
-}
-
-Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first, const std::function<void()>& check) {
-  const Addressee earlier{first.at("id"), first.at("life")};
-  parcel.submission.id = id_with_input(earlier.id);
-  parcel.submission.origins["follows"] = earlier.life;
-  // Once main() has called troth::run, it can be asked for only as a whole.
-  const bool wants_all = !first.value("start_seconds", Json()).is_null();
-  if (standard_input_kind() == InputKind::open && (wants_all || restarts_of(earlier.id) == 0)) {
-    remark("troth: the program reads its standard input; {}\n", !wants_all ? "it starts again as that comes"
-                                                                : ::isatty(STDIN_FILENO) != 0
-                                                                    ? "end it with Ctrl-D"
-                                                                    : "it starts again once that has ended");
-  }
-  wants_all ? add_standard_input(parcel) : add_more_for_main(parcel, restarts_of(earlier.id));
-  parcel.letters.clear();
-  // It emits its files again.
-  Correspondent mail(client, check);
-  while (parcel.letters.size() < first.at("messages")) {
-    const Json listed = mail.look(earlier, {{"emitted", false}, {"after", parcel.letters.size()}});
-    for (const keeper::Letter& message : listed.at("letters").get<std::vector<keeper::Letter>>()) {
-      std::shared_ptr<keeper::Draft> copy;
-      const auto begin = [&] {
-        copy = std::make_shared<keeper::Draft>(fs::temp_directory_path());
-        return std::bind_front(&keeper::Draft::append, copy.get());
-      };
-      mail.read(earlier, message, begin, false);
-      copy->close();
-      const auto read = [copy](const keeper::Sink& sink) { keeper::read_chunks(copy->path(), sink); };
-      parcel.letters.push_back({false, {{message.name, read}}});
+void add_input_if_it_ends(Parcel& parcel) {
+  pollfd state{STDIN_FILENO, POLLIN, 0};
+  if (!parcel.submission.lacks_standard_input || ::poll(&state, 1, 0) <= 0) return;
+  constexpr std::uint64_t least_step_bytes = 256 << 10;
+  std::uint64_t next_step = 0;
+  Instant deadline;
+  add_standard_input(parcel, [&] {
+    if (const std::uint64_t bytes = parcel.standard_input->blob().bytes; bytes >= next_step) {
+      next_step = bytes + least_step_bytes;
+      deadline = keeper::now() + std::chrono::seconds(2);
     }
-  }
-  return parcel;
+    return next_step + least_step_bytes > most_input_bytes || keeper::now() > deadline;
+  });
+  if (parcel.submission.lacks_standard_input) withhold_beginning(parcel);
 }
 
 }  // namespace troth::cli

@@ -25,13 +25,7 @@ bool read_standard_input(const std::function<void(std::uint64_t)>& require_fit, 
 // Sends the rest of the standard input with the job, or only a beginning if `has_enough` says so.
 void add_standard_input(Parcel& parcel, const std::function<bool()>& has_enough = {});
 
-// The id of the job that follows one which turned out to read more of its standard input: ID-input, and then
-// ID-input2 and so on.
-[[nodiscard]] std::string id_with_input(const std::string& id);
-[[nodiscard]] bool is_start_of(const std::string& id, const std::string& first_id);
-
-// Reads more of the standard input, and wraps that job, with the messages of the `first`, which has ended.
-[[nodiscard]] Parcel wrap_with_input(Parcel parcel, Client& client, const Json& first,
-                                     const std::function<void()>& check = {});
+// Reads a pipe for as long as it flows quickly. Unless it ends, those bytes are only kept for a later start.
+void add_input_if_it_ends(Parcel& parcel);
 
 }  // namespace troth::cli

@@ -50,8 +50,11 @@ struct UsedFiles {
 std::string change_of(const fs::path& path, const FileNote& then) {
   struct stat file {};
   std::error_code ignored;
-  // One that has gone with its folder was the earlier allocation's own.
-  if (::stat(path.c_str(), &file) != 0) return fs::exists(path.parent_path(), ignored) ? "is missing" : "";
+  // One that has gone with its folder was the earlier allocation's own. A library may be found elsewhere.
+  if (::stat(path.c_str(), &file) != 0)
+    return fs::exists(path.parent_path(), ignored) && !launch::has_name_of_library(path.native())
+               ? "is missing"
+               : "";
   const bool has_same_time = launch::nanoseconds_of(file.st_mtim) == then.modified_at;
   const bool is_same_file = file.st_ino == then.inode;
   if (!S_ISREG(file.st_mode) || static_cast<std::uint64_t>(file.st_size) != then.bytes) return "has changed";

@@ -46,11 +46,15 @@ std::size_t LastingLetters::count_ready(const JobRecord& job, bool is_emitted,
     if (!problem.empty()) next_try_ = now() + leaving_retry_pause;
     wake_();
   });
-  in_background([&machine = machine_, id = job.submission.id, life = job.life, is_emitted, rest, then] {
+  in_background([&machine = machine_, id = job.submission.id, life = job.life, is_emitted, rest, then,
+                 emitters = job.identity.empty() ? emitters_ : job.identity] {
     Names left;
     std::string problem;
     for (const Letter& letter : rest) {
       try {
+        if (const fs::path note = emitters_file(machine.config.checkpoint_dir);
+            is_emitted && !emitters.empty() && !fs::exists(note))
+          replace_whole_file(note, emitters);
         leave_letter(machine, letter_line(id, life, is_emitted, letter.name), is_emitted, letter);
         left.push_back(letter.blob.hash);
       } catch (const std::exception& error) {

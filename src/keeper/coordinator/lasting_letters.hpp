@@ -13,6 +13,8 @@ class LastingLetters {
   LastingLetters(Machine& machine, Action wake)
       : machine_(machine), wake_(std::move(wake)), lifetime_(machine.loop) {}
 
+  // The job's record has that only once a file has been emitted.
+  void note_emitters(const std::string& identity) { emitters_ = identity; }
   // How many of those recorded letters, from the first, need no more. It sets about leaving the rest.
   [[nodiscard]] std::size_t count_ready(const JobRecord& job, bool is_emitted,
                                         const std::vector<Letter>& letters);
@@ -25,6 +27,7 @@ class LastingLetters {
   Lifetime lifetime_;
   std::set<std::string> left_;  // hashes
   bool is_busy_ = false;
+  std::string emitters_;
   std::string problem_;
   Instant next_try_;
 };

@@ -19,6 +19,7 @@ auto posting(const Json& request, LastingLetters& lasting) {
           identity = request.value("identity", "")](Job& job) {
     using Door = Mailbox::Door;
     const bool admits = job.takes_mail() && (!post.is_emitted || job.has_identity(identity));
+    if (admits && post.is_emitted) lasting.note_emitters(identity);
     const Json answer = job.mailbox().post(post, job.ended() ? Door::shut
                                                  : admits    ? Door::open
                                                              : Door::shut_for_now);

@@ -107,6 +107,10 @@ struct Entry {
     write_once(kind, [] { return FileNote{}; });
   }
 
+  void write_reading(int descriptor, const struct stat& file) {
+    write_once(Kind::read, [&] { return launch::note_of_reading(descriptor, file, room); });
+  }
+
   void write_listing() {
     const int folder = open_unwatched(path.data(), O_RDONLY | O_DIRECTORY);
     if (folder < 0) return;
@@ -165,9 +169,7 @@ void note_opened_for_reading(int folder, const char* path, int descriptor) {
   if (fstat(descriptor, &file) != 0) return;
   if (S_ISDIR(file.st_mode)) with_entry(folder, path, [](Entry& entry) { entry.write_listing(); });
   if (!S_ISREG(file.st_mode) || !is_older_than_run(file) || is_code(descriptor)) return;
-  with_entry(folder, path, [&](Entry& entry) {
-    entry.write_once(Kind::read, [&] { return launch::note_of_reading(descriptor, file, entry.room); });
-  });
+  with_entry(folder, path, [&](Entry& entry) { entry.write_reading(descriptor, file); });
 }
 
 void note_listing(const char* path, bool is_pattern) {
@@ -186,10 +188,18 @@ void note_coming_change(int folder, const char* path) {
     with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::changed); });
 }
 
-// The job may have looked for it in vain, and then built it.
+// The job may have looked for it in vain, and then built it. A checkpoint lists it too, but emitted files do
+// not.
 void note_loaded_library(const char* path) {
-  if (notebook != nullptr)
-    with_entry(AT_FDCWD, path, [](Entry& entry) { entry.write_once(Kind::seen_library); });
+  if (notebook == nullptr) return;
+  with_entry(AT_FDCWD, path, [&](Entry& entry) {
+    entry.write_once(Kind::seen_library);
+    const int library = open_unwatched(path, O_RDONLY);
+    if (library < 0) return;
+    if (struct stat file{}; fstat(library, &file) == 0 && is_older_than_run(file))
+      entry.write_reading(library, file);
+    close(library);
+  });
 }
 
 void make_file_notes_last() {
