@@ -21,3 +21,11 @@ Both fixes below were replaced by [TLS](../dashboard-tls.md).
 - **Cost:** A page must be reloaded if its dashboard restarts with other credentials. Through plain HTTP at a name other than localhost, browsers do not sign, and the page works as before.
 - **Left:** Prometheus checks nothing in plain HTTP, and a page that is loaded from the impostor is the impostor's own script. No code of Troth runs in either, so only TLS can help, which [a keeper](scraper-could-run-programs.md) has. The dashboard [now has it too](../dashboard-tls.md).
 - **Reworked:** A model reviewing this saw a proxy's unsigned 502 reported as another server. An unsigned 5xx now counts as no answer. See `test_a_proxys_error_is_not_taken_for_another_server`.
+
+## An accepted warning gave away a lasting token
+
+- **Found by:** a model reading what the documents admit.
+- **Cause:** With `--keep` the browser had the scraper's token. Once its user accepts another certificate, that server's script runs as the page's own, and nothing can tell them apart.
+- **Fix:** The link always has a token that dies with the process, and so is dead by the time that the port is free. With `--keep` the link is in a private file.
+- **Test:** `test_a_browsers_token_dies_with_the_dashboard_although_a_scrapers_lasts` in tests/cluster/dashboard/test_access.py.
+- **Cost:** After a restart the page needs the new link. The lasting token still opens it, for those who had been using that.

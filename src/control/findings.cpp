@@ -104,6 +104,11 @@ void Findings::include(Findings other) {
   std::ranges::move(other.running, std::back_inserter(running));
   for (const auto& [id, readers] : other.crowded) crowded[id] += readers;
   texts.merge(other.texts);
+  for (const auto& part : other.groups) {
+    const auto known =
+        std::ranges::find_if(groups, [&](const auto& group) { return group.first == part.first; });
+    known == groups.end() ? groups.push_back(part) : known->second.include(part.second);
+  }
   promises.resize(std::max(promises.size(), other.promises.size()));
   for (std::size_t i = 0; i < other.promises.size(); ++i)
     include_promise(promises[i], std::move(other.promises[i]));
@@ -112,6 +117,7 @@ void Findings::include(Findings other) {
 void Findings::trim() {
   keep_largest(holding, &Load::held);
   keep_largest(running, [](const Json& task) { return task.value("seconds", 0.0); });
+  keep_largest(groups, [](const auto& group) { return group.second.still_seconds; });
   const Names kept = most_crowded(relayed_promises);
   std::erase_if(crowded, [&](const auto& entry) { return std::ranges::count(kept, entry.first) == 0; });
   while (texts.size() > most_listed) texts.erase(std::prev(texts.end()));

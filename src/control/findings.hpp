@@ -26,6 +26,8 @@ struct Load {
 TROTH_JSON(Load, machine, workers, busy, unfinished, ready, held, memory_bytes, budget_bytes, task_rate,
            still_seconds)
 
+inline constexpr const char* every_group = "*";
+
 struct Findings {
   static constexpr std::size_t most_listed = 3;
 
@@ -34,11 +36,12 @@ struct Findings {
   std::set<std::string> late;                 // keepers that did not answer, whether or not they run the job
 
   Load load;
-  std::vector<Load> holding;                     // the domains that hold back most tasks
-  Load fullest;                                  // the domain with most tasks queued
-  std::vector<Json> running;                     // the longest TASKs, each with its "machine"
-  std::map<std::string, std::uint64_t> crowded;  // readers, by promise
-  std::map<std::uint32_t, std::string> texts;    // from older programs, by domain
+  std::vector<Load> holding;                         // the domains that hold back most tasks
+  Load fullest;                                      // the domain with most tasks queued
+  std::vector<Json> running;                         // the longest TASKs, each with its "machine"
+  std::map<std::string, std::uint64_t> crowded;      // readers, by promise
+  std::vector<std::pair<std::string, Load>> groups;  // the stillest, each with its attempt's token
+  std::map<std::uint32_t, std::string> texts;        // from older programs, by domain
 
   // In the question's order, each null or a PROMISE. One with readers also has the number of their
   // "machines", and one such "machine". The TASKs of a trail have their "machine".
@@ -55,6 +58,7 @@ struct Findings {
   // Whether each promise has a trail or is set.
   [[nodiscard]] bool has_every_setter() const;
 };
-TROTH_JSON(Findings, machines, silent, late, load, holding, fullest, running, crowded, texts, promises)
+TROTH_JSON(Findings, machines, silent, late, load, holding, fullest, running, crowded, groups, texts,
+           promises)
 
 }  // namespace troth::keeper

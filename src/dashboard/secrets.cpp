@@ -61,6 +61,12 @@ security::Identity identity_kept_in(const fs::path& folder) {
   return identity;
 }
 
+fs::path keep_link_in(const fs::path& folder, const std::string& link) {
+  const Turn turn(folder);
+  replace_whole_file(folder / "link", link + "\n");
+  return folder / "link";
+}
+
 std::string token_kept_in(const fs::path& folder) {
   const Turn turn(folder);
   const fs::path file = folder / token_file;

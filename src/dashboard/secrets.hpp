@@ -17,4 +17,7 @@ inline constexpr const char* token_file = "token";
 [[nodiscard]] security::Identity identity_kept_in(const std::filesystem::path& folder);
 [[nodiscard]] std::string token_kept_in(const std::filesystem::path& folder);
 
+// Returns the private file that then has it.
+std::filesystem::path keep_link_in(const std::filesystem::path& folder, const std::string& link);
+
 }  // namespace troth::dashboard

@@ -2,8 +2,10 @@
 
 #include <openssl/crypto.h>
 
+#include <algorithm>
 #include <boost/beast/http.hpp>
 #include <map>
+#include <optional>
 #include <sstream>
 
 #include "dashboard/metrics.hpp"
@@ -66,7 +68,8 @@ Answer route(const Site& site, const Request& request) {
   const std::string path(request.target().substr(0, request.target().find('?')));
   if (std::optional<Answer> file = page_file(path)) return std::move(*file);
   if (path != "/overview" && path != "/metrics") return {http::status::not_found, "there is no such page\n"};
-  if (site.token && !shows_token(request, *site.token))
+  if (!site.tokens.empty() &&
+      std::ranges::none_of(site.tokens, std::bind_front(shows_token, std::cref(request))))
     return {http::status::unauthorized, "send the dashboard's token as 'Authorization: Bearer TOKEN'\n"};
   const std::optional<nlohmann::json> page = wanted_page(request);
   if (!page) return {http::status::bad_request, "the search is too long, or Troth-Page is malformed\n"};

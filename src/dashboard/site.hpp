@@ -5,17 +5,17 @@
 
 #include <functional>
 #include <nlohmann/json.hpp>
-#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace troth::dashboard {
 
 struct Site {
   // The cluster's answer to an "overview" with these fields, as text. What it throws becomes that of a 503.
   std::function<std::string(const nlohmann::json&)> overview;
-  // What a request for anything but the page's own files must show. None if the caller is already known.
-  std::optional<std::string> token;
+  // A request for anything but the page's own files must show one. None if the caller is already known.
+  std::vector<std::string> tokens{};
 };
 
 // Reads one HTTP request and returns the response, after which the connection must be closed.

@@ -77,19 +77,24 @@ void run(const DashboardOptions& options) {
   if (!keeps) overview(Json::object());
   const fs::path folder = keeps ? options.keep : users_dashboard_folder();
   keeper::make_private_folder(folder);
-  const std::string token = keeps ? dashboard::token_kept_in(folder) : dashboard::new_token();
-  dashboard::Door door({overview, token}, dashboard::identity_kept_in(folder));
+  // A person can be talked past a browser's warning, so a browser's token dies with this process.
+  Names tokens{dashboard::new_token()};
+  if (keeps) tokens.push_back(dashboard::token_kept_in(folder));
+  dashboard::Door door({overview, tokens}, dashboard::identity_kept_in(folder));
 
   const keeper::Listener listener = keeper::listen_on(loopback, {options.port, options.port});
-  // A service's output ends up in logs, so a token that outlives this process is not printed.
-  fmt::print("https://{}:{}/{}\n", loopback, listener.port, keeps ? "" : "#" + token);
+  const std::string site = fmt::format("https://{}:{}/", loopback, listener.port);
+  const std::string link = site + '#' + tokens.front();
+  // A service's output ends up in logs.
+  const std::string where =
+      keeps ? "the link in " + dashboard::keep_link_in(folder, link).string() : "that link";
+  fmt::print("{}\n", keeps ? site : link);
   (void)std::fflush(stdout);
   fmt::print(stderr,
-             "Open that link in a browser{0}. Ctrl-C closes the dashboard.\n"
+             "Open {0} in a browser. Ctrl-C closes the dashboard.\n"
              "A browser that does not know {4} warns of it. Accept it only while this command runs.\n"
              "From another computer, first run: ssh -N -o ExitOnForwardFailure=yes -L {2}:{1}:{2}:{1} {3}\n",
-             keeps ? ", and give it the token in " + (folder / dashboard::token_file).string() : "",
-             listener.port, loopback, boost::asio::ip::host_name(),
+             where, listener.port, loopback, boost::asio::ip::host_name(),
              (folder / dashboard::certificate_file).string());
   keeper::accept_connections(listener.socket, max_connections,
                              [&](const keeper::Descriptor& socket) { door.serve(socket.get()); });

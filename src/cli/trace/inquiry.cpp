@@ -25,8 +25,11 @@ Json promise_in(const Findings& findings, std::size_t index = 0) {
 
 }  // namespace
 
-Inquiry::Inquiry(Client& client, std::string job)
-    : client_(client), job_(std::move(job)), deadline_(keeper::now() + whole_patience) {}
+Inquiry::Inquiry(Client& client, std::string job, std::string group)
+    : client_(client),
+      job_(std::move(job)),
+      group_(std::move(group)),
+      deadline_(keeper::now() + whole_patience) {}
 
 keeper::Timeout Inquiry::patience() const {
   const auto left = std::chrono::duration_cast<keeper::Timeout>(deadline_ - keeper::now());
@@ -36,11 +39,8 @@ keeper::Timeout Inquiry::patience() const {
 Json Inquiry::request_for(const Json& question) const {
   Names silent;
   for (const auto& [machine, failure] : silent_) silent.push_back(machine);
-  return {{"job", job_},
-          {"what", question},
-          {"patience_ms", patience().count()},
-          {"silent", silent},
-          {"late", late_}};
+  return {{"job", job_},      {"group", group_}, {"what", question}, {"patience_ms", patience().count()},
+          {"silent", silent}, {"late", late_}};
 }
 
 // A reply that says "again" makes empty findings.

@@ -28,7 +28,8 @@ struct Trail {
 
 class Inquiry {
  public:
-  Inquiry(Client& client, std::string job);
+  // `group` is as in keeper/monitor/why_query.hpp.
+  Inquiry(Client& client, std::string job, std::string group);
 
   // The question goes down the keepers' tree, from the coordinator.
   keeper::Findings ask_all(const Json& question);
@@ -36,6 +37,7 @@ class Inquiry {
   void look_up(const Names& promises);
   Trail follow(const std::string& promise, Instant deadline);
 
+  [[nodiscard]] bool is_of_group() const { return !group_.empty(); }
   // What went wrong so far, by machine.
   [[nodiscard]] const std::map<std::string, std::string>& silent() const { return silent_; }
   [[nodiscard]] const std::set<std::string>& late_keepers() const { return late_; }
@@ -51,6 +53,7 @@ class Inquiry {
 
   Client& client_;
   const std::string job_;
+  const std::string group_;
   const Instant deadline_;
   std::map<std::string, Json> looked_up_;
   std::map<std::string, std::unique_ptr<keeper::Connection>> connections_;

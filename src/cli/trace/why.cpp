@@ -167,7 +167,7 @@ void Explainer::say_held_up(const std::string& root, const std::vector<Trail>& t
   }
   const Trail& first = trails.front();
   if (first.start != result_id) return;
-  say("  holds up    the job's result{}",
+  say("  holds up    the {}'s result{}", inquiry_.is_of_group() ? "group" : "job",
       first.cycle.empty() ? ", through " + counted(first.tasks, "task") : "");
 }
 
@@ -225,8 +225,8 @@ void say_silent(const Inquiry& inquiry, const std::map<std::string, std::string>
   if (listed > most_listed) say("and {} more", listed - most_listed);
 }
 
-void inquire(Client& client, const std::string& id) {
-  Inquiry inquiry(client, id);
+void inquire(Client& client, const std::string& id, const std::string& group) {
+  Inquiry inquiry(client, id, group);
   const Findings survey = inquiry.ask_all(Json::object());
   const std::map<std::string, std::string> silent_at_first = inquiry.silent();
   say_silent(inquiry, silent_at_first, "the job waits for");
@@ -245,6 +245,17 @@ void inquire(Client& client, const std::string& id) {
   std::erase_if(silent_later, [&](const auto& each) { return silent_at_first.contains(each.first); });
   if (!silent_later.empty()) print_text("");
   say_silent(inquiry, silent_later, "this may leave out");
+}
+
+void inquire_in_groups(Client& client, const std::string& id, std::size_t running) {
+  const Findings all = Inquiry(client, id, keeper::every_group).ask_all(Json::object());
+  for (const auto& [token, load] : all.groups) {
+    print_text("");
+    say("In the group on {}:", load.machine);
+    inquire(client, id, token);
+  }
+  if (running > all.groups.size())
+    print_text(fmt::format("\n{} not shown", counted(running - all.groups.size(), "other group")));
 }
 
 Json report_on(Client& client, const std::string& id, Duration patience) {
@@ -267,7 +278,9 @@ void explain_job(Client& client, const std::string& id) {
   if (job.contains("advice")) print_text(describe_efficiency(job));
   if (keeper::has_ended(job.at("state"))) return;
 
-  inquire(client, job.at("id"));
+  inquire(client, job.at("id"), "");
+  if (const Json groups = job.value("groups", Json()); !groups.is_null())
+    inquire_in_groups(client, job.at("id"), groups.at("running"));
   try {
     // An attempt that ended just after the first report left nobody to ask.
     const Json later = report_on(client, id, 0s);

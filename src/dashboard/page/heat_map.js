@@ -98,8 +98,10 @@ export class HeatMap {
 
   // Returns the words for the legend.
   draw(machines, { key, show, top }) {
+    const anyWorks = machines.some((machine) => machine.activity);
     const readings = machines
-      .flatMap(({ name, activity }) => (activity?.[key] ?? []).map((value) => ({ name, value })))
+      .flatMap((machine) => (machine.activity?.[key] ?? Array(isIdle(machine) && anyWorks ? machine.nodes : 0).fill(0))
+        .map((value) => ({ name: machine.name, value })))
       .filter(({ value }) => value >= 0)
       .sort((left, right) => left.value - right.value);
     // One outlier must not wash out all the others.

@@ -64,6 +64,8 @@ async function poll() {
 
 function turnTo(number) {
   page = Math.max(0, number);
+  document.getElementById("jobs").parentElement.scrollTop = 0;
+  find.scrollIntoView({ block: "nearest" });
   refresh().catch((error) => showTrouble(error.message));
 }
 

@@ -80,7 +80,7 @@ function showFigures({ coordinator, jobs, job_counts: counts }, machines) {
   const leaving = machines.filter((machine) => machine.state === "up" && machine.retiring);
   const notable = [...absent, ...leaving.map((machine) => `${machine.name} ${wayOut(machine)}`)];
   figure("machines", `${exact(machines.length - absent.length)} of ${exact(machines.length)}`, listed(notable.slice(0, 2), notable.length) || "all answer");
-  element("machines").className = absent.length > 0 ? "bad" : "";
+  element("machines").className = machines.some(({ state }) => state !== "up" && state !== "drained") ? "bad" : "";
 
   const others = ["queued", "held", "done", "failed", "cancelled"].filter((state) => counts[state] > 0);
   figure("running", exact(counts.running), others.map((state) => `${exact(counts[state])} ${state}`).join(", ") || "no others");
@@ -126,7 +126,8 @@ function withoutTemplates(name) {
   return shorter === name ? name : withoutTemplates(shorter);
 }
 
-function showHotPromises({ activity, job_counts: counts }) {
+function showHotPromises({ activity, job_counts: counts, coordinator }) {
+  if (coordinator === null) return fillTable("hot", [], "They are not known without a coordinator.");
   fillTable("hot", activity.hot.map(({ job, id, label, maker, readers, set }) => [
     [exact(readers), "number"],
     [
@@ -174,17 +175,21 @@ export class View {
   #showJobs() {
     const { page, jobs, now } = this.#overview;
     if (page) return showJobs(this.#overview, page, element("find").value ? "No job has that text." : "No job has been submitted.");
-    showJobs({}, { jobs: this.#lastPage?.jobs ?? jobs, number: 0, pages: 1 }, "Jobs cannot be listed until there is a coordinator.");
+    const text = element("find").value.trim().toUpperCase();
+    const mentions = (job) => [job.id, job.state, `${job.program} ${job.arguments}`, job.error].join("\n").toUpperCase().includes(text);
+    showJobs({}, { jobs: (this.#lastPage?.jobs ?? jobs).filter(mentions), number: 0, pages: 1 }, "Jobs cannot be listed until there is a coordinator.");
     say("page", this.#lastPage ? `as they stood at ${moment(this.#lastPage.at, now)}` : "only those that were running are known");
   }
 
   #machines() {
     const activities = new Map(this.#overview.activity.machines.map((activity) => [activity.machine, activity]));
+    const drained = new Set(this.#overview.history.drained);
     return this.#overview.machines.map((machine) => {
       const activity = activities.get(machine.name);
       if (machine.state === "up") this.#nodeCounts.set(machine.name, machine.nodes);
       const nodes = activity?.ready.length ?? this.#nodeCounts.get(machine.name) ?? machine.nodes ?? 1;
-      return { workers: 1, ...machine, nodes, activity };
+      const state = machine.state !== "up" && drained.has(machine.name) ? "drained" : machine.state;
+      return { workers: 1, ...machine, state, nodes, activity };
     });
   }
 }

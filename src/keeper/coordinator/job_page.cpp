@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <clocale>
+#include <cwctype>
 
 namespace troth::keeper {
 
@@ -12,12 +14,27 @@ namespace {
 constexpr std::size_t jobs_a_page = 20;
 constexpr std::size_t listed_failures = 50;
 
-bool mentions(const Job& job, const std::string& text) {
+std::wstring without_case(const std::string& text) {
+  static const locale_t unicode =
+      ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);  // null before glibc 2.35 on some systems
+  std::wstring letters = boost::locale::conv::utf_to_utf<wchar_t>(text);
+  for (wchar_t& letter : letters) {
+    const auto code = static_cast<wint_t>(letter);
+    letter = static_cast<wchar_t>(unicode != nullptr ? ::towupper_l(code, unicode) : std::towupper(code));
+  }
+  return letters;
+}
+
+bool mentions(const Job& job, const std::wstring& text) {
   const JobRecord& record = job.record();
-  return text.empty() ||
-         boost::icontains(fmt::format("{}\n{}\n{}\n{}", record.submission.id, job.state(),
-                                      fmt::join(record.submission.command, " "), record.error),
-                          text);
+  return text.empty() || without_case(fmt::format("{}\n{}\n{}\n{}", record.submission.id, job.state(),
+                                                  fmt::join(record.submission.command, " "), record.error))
+                                 .find(text) != std::wstring::npos;
+}
+
+bool has_restarted(const Job& job) {
+  const JobRecord& record = job.record();
+  return job.ended() && (record.attempts > record.narrowings + 1 || record.groups.restarts > 0);
 }
 
 std::pair<int, double> place_in_table(const Job* job) {
@@ -37,14 +54,23 @@ std::vector<const Job*> in_table_order(const Jobs& jobs, const std::function<boo
 }  // namespace
 
 Json page_of(const Jobs& jobs, const Json& wish, const std::function<Json(const Job&)>& summary_of) {
-  const std::string text = wish.at("find");
+  const std::wstring text = without_case(wish.at("find"));
   const auto matches = in_table_order(jobs, [&](const Job& job) { return mentions(job, text); });
   const std::size_t pages = std::max<std::size_t>(1, (matches.size() + jobs_a_page - 1) / jobs_a_page);
   const std::size_t number = std::min(wish.at("number").get<std::size_t>(), pages - 1);
   Json shown = Json::array();
   for (std::size_t at = number * jobs_a_page; at < matches.size() && shown.size() < jobs_a_page; ++at)
     shown.push_back(summary_of(*matches[at]));
-  return {{"jobs", shown}, {"matches", matches.size()}, {"number", number}, {"pages", pages}};
+  Json restarted = Json::array();
+  for (const Job* job : in_table_order(jobs, has_restarted)) {
+    if (restarted.size() == listed_failures) break;
+    restarted.push_back({{"id", job->record().submission.id}, {"history", summary_of(*job).at("history")}});
+  }
+  return {{"jobs", shown},
+          {"restarted", restarted},
+          {"matches", matches.size()},
+          {"number", number},
+          {"pages", pages}};
 }
 
 Json latest_failures(const Jobs& jobs) {

@@ -54,7 +54,15 @@ double DomainActivity::rate_between(const Node& earlier, const Node& later) cons
          std::chrono::duration<double>(latest_.at - earlier_.at).count();
 }
 
-double DomainActivity::task_rate() const { return rate_between(earlier_.whole, latest_.whole); }
+// The whole count leaps by a group's tasks when its result comes back. No node's does.
+double DomainActivity::task_rate() const {
+  if (latest_.nodes.empty() || latest_.nodes.size() != earlier_.nodes.size())
+    return rate_between(earlier_.whole, latest_.whole);
+  double rate = 0;
+  for (std::size_t index = 0; index < latest_.nodes.size(); ++index)
+    rate += rate_between(earlier_.nodes[index], latest_.nodes[index]);
+  return rate;
+}
 
 void DomainActivity::add_to(Activity& activity, std::uint32_t nodes, std::uint64_t budget_bytes) const {
   MachineActivity& machine = activity.machines.back();

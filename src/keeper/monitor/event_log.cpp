@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/text.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -24,6 +26,7 @@ double to_milliseconds(double seconds) { return std::round(seconds * 1000) / 100
 void EventLog::note_entry(const std::string& key, const Json* value, double at) {
   const std::string name = key.substr(key.find('/') + 1);
   if (key.starts_with(member_prefix)) note_member(name, value, at);
+  if (key == departures_key && value != nullptr) note_departures(*value, at);
   if (key.starts_with(order_prefix)) note_order(name, value, at);
   if (key.starts_with(signal_prefix) && value != nullptr) note_signal(name, *value);
 }
@@ -48,12 +51,29 @@ void EventLog::note_member(const std::string& name, const Json* value, double at
   const double since = unseen_.extract(name).mapped();
   if (before.state == "suspect") return;  // it was there before this keeper
   if (after.state == "down") {
-    if (before.state == "up") add({at, "down", {name}, 1, "went down", since});
+    const bool drained = has_drained(name);
+    if (before.state == "up")
+      add({at, drained ? "drain" : "down", {name}, 1, drained ? "drained and stopped" : "went down", since});
   } else if (before.state != "up") {
     add({at, "up", {name}, 1, before.state.empty() ? "joined" : "came back"});
   } else if (before.boot != after.boot) {
     add({at, "down", {name}, 1, "restarted", since});
   }
+}
+
+void EventLog::note_departures(const Json& leavers, double at) {
+  for (const auto& [name, leaver] : leavers.get<std::map<std::string, Leaver>>()) {
+    if (leaver.stage != Leaver::Stage::draining && leaver.stage != Leaver::Stage::free) continue;
+    Leaver& known = noticed_[name];
+    if (known.boot != leaver.boot) add({at, "drain", {name}, 1, "had notice"});
+    if (known.boot != leaver.boot || leaver.stage == Leaver::Stage::free) known = leaver;
+  }
+}
+
+bool EventLog::has_drained(const std::string& name) const {
+  const auto leaver = noticed_.find(name);
+  return leaver != noticed_.end() && leaver->second.stage == Leaver::Stage::free &&
+         leaver->second.boot == members_.at(name).boot;
 }
 
 void EventLog::note_order(const std::string& id, const Json* value, double at) {
@@ -64,9 +84,16 @@ void EventLog::note_order(const std::string& id, const Json* value, double at) {
   // An order names every machine, so it is not copied whole.
   const std::string token = value->at("token");
   if (std::exchange(jobs_[id].token, token) == token) return;
-  const std::uint32_t attempt = value->at("attempt");
-  const std::uint32_t machines = value->at("working");
-  if (machines > 0) {
+  const std::uint32_t attempt = value->at("attempt").get<std::uint32_t>() - value->value("narrowings", 0U);
+  if (const std::uint32_t working = value->at("working"); working > 0) {
+    // Only its trunk has moved, so to a client it has not stopped.
+    if (std::exchange(jobs_[id].attempt, attempt) == attempt && attempt != value->at("attempt")) {
+      std::erase_if(events_, [&, stop = fmt::format("attempt {} stopped", attempt)](const Event& event) {
+        return event.kind == "attempt" && event.subjects == Names{id} && event.text.starts_with(stop);
+      });
+      return;
+    }
+    const std::uint32_t machines = std::max(working, value->value("job_width", 1U));
     add({at,
          "attempt",
          {id},
@@ -78,7 +105,8 @@ void EventLog::note_order(const std::string& id, const Json* value, double at) {
          value->value("gave_way", false) ? "attempt" : "stop",
          {id},
          1,
-         fmt::format("attempt {} stopped: {}", attempt, reason).substr(0, max_text_bytes)});
+         fmt::format("attempt {} stopped: {}", std::max(attempt, jobs_[id].attempt),
+                     clip(reason, max_text_bytes))});
   }
 }
 
@@ -200,7 +228,15 @@ Json EventLog::to_json() const {
     spans.push_back({to_milliseconds(span.from), to_milliseconds(span.to), std::llround(rate),
                      span.memory_bytes, span.checkpoints});
   }
-  return {{"since", since_}, {"events", events_}, {"spans", spans}};
+  Names drained;
+  for (const auto& [name, member] : members_) {
+    if (has_drained(name)) drained.push_back(name);
+  }
+  return {{"since", since_},
+          {"events", events_},
+          {"absences", absences_},
+          {"drained", drained},
+          {"spans", spans}};
 }
 
 }  // namespace troth::keeper

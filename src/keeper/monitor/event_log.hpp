@@ -27,7 +27,7 @@ class EventLog {
 
   struct Event {
     double at = 0;
-    std::string kind;  // down, up, coordinator, attempt, or stop for an attempt's failure
+    std::string kind;  // down, up, drain, coordinator, attempt, or stop for an attempt's failure
     Names subjects;    // a job, or the first few of `count` machines
     std::size_t count = 1;
     std::string text;
@@ -67,19 +67,23 @@ class EventLog {
   void note_load(double task_rate, std::uint64_t memory_bytes, double at);
 
   [[nodiscard]] bool has_begun() const { return since_ > 0; }
-  // {since, events, spans: [[from, to, tasks a second, memory_bytes, checkpoints]]}
+  // {since, events, absences, drained: [machine], spans: [[from, to, tasks a second, memory_bytes,
+  // checkpoints]]}
   [[nodiscard]] Json to_json() const;
 
  private:
   struct Job {
     std::string token;
     Checkpoint committed;
+    std::uint32_t attempt = 0;  // the last to begin, as clients count
   };
 
   void note_member(const std::string& name, const Json* value, double at);
+  void note_departures(const Json& leavers, double at);
   void note_order(const std::string& id, const Json* value, double at);
   void note_signal(const std::string& id, const Signal& signal);
   [[nodiscard]] double away_since(double at) const;
+  [[nodiscard]] bool has_drained(const std::string& name) const;
   void add(Event event);
   void fill_absences(const std::vector<Event>& missed);
   void drop_an_event();
@@ -91,7 +95,8 @@ class EventLog {
   Absences absences_;
   std::uint64_t term_ = 0;
   std::map<std::string, Presence> members_;
-  std::map<std::string, double> unseen_;  // for each suspect, away_since() when it became one
+  std::map<std::string, double> unseen_;   // for each suspect, away_since() when it became one
+  std::map<std::string, Leaver> noticed_;  // once free, always so
   std::map<std::string, Job> jobs_;
   std::uint32_t unplaced_checkpoints_ = 0;
   std::deque<Event> events_;

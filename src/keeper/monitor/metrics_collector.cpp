@@ -5,6 +5,8 @@
 
 #include <boost/algorithm/string/split.hpp>
 
+#include "base/text.hpp"
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -23,7 +25,8 @@ constexpr int last_error_lines = 80;
 constexpr std::size_t shown_attempts = 8;
 
 std::string clipped(const std::string& text) {
-  return text.size() <= max_relayed_text_bytes ? text : text.substr(0, max_relayed_text_bytes) + "...";
+  return text.size() <= max_relayed_text_bytes ? text
+                                               : std::string(clip(text, max_relayed_text_bytes)) + "...";
 }
 
 // The message comes first, and the task and its frames last, so the middle of a long error is what goes.
@@ -32,7 +35,7 @@ std::string abridged(const std::string& error) {
   boost::split(lines, error, [](char each) { return each == '\n'; });
   if (lines.size() > first_error_lines + last_error_lines + 1)
     *lines.erase(lines.begin() + first_error_lines, lines.end() - last_error_lines - 1) = "...";
-  std::ranges::transform(lines, lines.begin(), clipped);
+  std::transform(lines.begin() + 1, lines.end(), lines.begin() + 1, clipped);
   return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
@@ -44,6 +47,15 @@ Json only(const Json& object, std::initializer_list<const char*> keys) {
   return kept;
 }
 
+// One that has run before is "running" in its record, even while it waits for other jobs.
+bool has_given_way(const Json& job) {
+  return job.value("state", "") == "running" && !job.value("waits_for", Names()).empty();
+}
+
+void keep_latest_attempts(Json& history) {
+  while (history.size() > shown_attempts) history.erase(0);
+}
+
 Json job_in_brief(const Json& job) {
   Json brief =
       only(job, {"id", "state", "attempts", "checkpoints", "submitted_at", "seconds", "tasks",
@@ -53,8 +65,8 @@ Json job_in_brief(const Json& job) {
   brief["program"] = command.front();
   brief["arguments"] = clipped(fmt::format("{}", fmt::join(command.begin() + 1, command.end(), " ")));
   for (const char* key : {"error", "waiting", "note", "advice"}) brief[key] = clipped(job.value(key, ""));
-  Json& history = brief["history"] = job.value("history", Json::array());
-  while (history.size() > shown_attempts) history.erase(0);
+  keep_latest_attempts(brief["history"] = job.value("history", Json::array()));
+  if (has_given_way(job)) brief["state"] = "queued";
   return brief;
 }
 
@@ -133,13 +145,20 @@ Json overview_of(const Json& status, Json sight) {
       job["error"] = abridged(error);
       job.erase("history");
     }
+    for (Json& job : overview["page"]["restarted"]) keep_latest_attempts(job["history"]);
     for (Json& failure : overview["failures"] = status.at("failures")) {
       const std::string error = failure.at("error");
       failure["error"] = clipped(error.substr(0, error.find('\n')));
     }
   }
   // Without a coordinator, only the jobs that were running are known.
-  overview["job_counts"] = status.value("job_counts", Json{{"running", overview["jobs"].size()}});
+  auto counts =
+      status.value("job_counts", std::map<std::string, std::int64_t>{{"running", overview["jobs"].size()}});
+  if (const auto waiting = std::ranges::count_if(status.at("jobs"), has_given_way); waiting > 0) {
+    counts["running"] -= waiting;
+    counts["queued"] += waiting;
+  }
+  overview["job_counts"] = counts;
   return overview;
 }
 

@@ -27,11 +27,14 @@ void WhyQuery::ask_here(const Json& request, const std::function<void(Json)>& re
 
 void WhyQuery::ask_all(const Json& request, const std::function<void(Json)>& reply) {
   const std::string job = request.at("job");
-  const Json question{
-      {"job", job}, {"what", request.at("what")}, {"silent", request.at("silent").get<Names>()}};
-  const auto conclude = [this, job, token = token_of(job), reply](Findings findings) {
+  const std::string group = request.value("group", "");
+  const Json question{{"job", job},
+                      {"group", group},
+                      {"what", request.at("what")},
+                      {"silent", request.at("silent").get<Names>()}};
+  const auto conclude = [this, job, group, token = token_of(job), reply](Findings findings) {
     // A silent machine may have ended the attempt meanwhile, and is then no longer in the order.
-    if (!token.empty() && token == token_of(job)) check_against_order(findings, job);
+    if (group.empty() && !token.empty() && token == token_of(job)) check_against_order(findings, job);
     Json answer = findings;
     answer["tokens"] = Names{token, token_of(job)};
     reply(answer);
@@ -45,14 +48,22 @@ std::string WhyQuery::token_of(const std::string& job) const {
 }
 
 void WhyQuery::ask_domains(const Json& request, Timeout patience, const TreeQuery<Findings>::Then& then) {
-  Attempt* const attempt = supervisor_.attempt_of(request.at("job"));
+  const std::string job = request.at("job");
+  const std::string group = request.value("group", "");
+  const JobGroups* const groups = supervisor_.groups_of(job, token_of(job));
+  Attempt* const attempt = group.empty()       ? supervisor_.attempt_of(job)
+                           : groups != nullptr ? groups->attempt()
+                                               : nullptr;
   if (attempt == nullptr || std::ranges::count(request.at("silent").get<Names>(), name_) != 0)
     return then({});
-  attempt->ask(request.at("what"), patience, [this, attempt, then](const Json& answers) {
+  if (!group.empty() && group != every_group && group != attempt->share().token) return then({});
+  attempt->ask(request.at("what"), patience, [this, attempt, group, then](const Json& answers) {
     Findings findings;
     try {
       findings = Findings::of_machine(name_, answers);
       add_homes(findings, *attempt);
+      if (group == every_group && findings.load.workers != 0)
+        findings.groups.emplace_back(attempt->share().token, findings.load).second.machine = name_;
     } catch (const std::exception& error) {
       findings = {.silent = {{name_, fmt::format("its nodes' answer is malformed: {}", error.what())}}};
     }

@@ -3,6 +3,8 @@
 // A request is {job, what, patience_ms, silent, late}, and its reply is Findings. The last two keys have the
 // names from earlier Findings, so that the same machines are not waited for again. A trail's `next` gains its
 // home's "keeper": {machine, address}.
+//
+// The trunk is asked, unless the request has a "group": the token of one's attempt, or every_group.
 #pragma once
 
 #include "control/findings.hpp"

@@ -17,6 +17,17 @@ def listening_at(*pids: object) -> set[str]:
 
 
 class AccessTest(WatchingTest):
+    def test_a_browsers_token_dies_with_the_dashboard_although_a_scrapers_lasts(self) -> None:
+        self.up()
+        tokens: list[str] = []
+        for _ in range(2):
+            self.open_dashboard("--keep", self.scratch / "kept")
+            link = self.kept / "link"
+            self.assertEqual(link.stat().st_mode & 0o077, 0)
+            tokens.insert(0, link.read_text().strip().removeprefix(self.url + "#"))
+            self.assertEqual([self.get("overview", token)[0] for token in tokens], [200, 401][:len(tokens)])
+            self.assertNotIn(tokens[0], self.link + self.close_dashboard(self.dashboard))
+
     def test_only_the_token_opens_the_dashboard_and_it_is_written_nowhere(self) -> None:
         self.up()
         job = self.submit_held()
