@@ -5,4 +5,10 @@
 - **Cause.** A copy was known by its keepers' folders, and with `--disk` the launcher's folder has none.
 - **Fix.** `hosts.json` notes its folder's birth, as `keeper.json` does. Commands in a copy are refused until they are given `--connect`, or `up --restored` has run there.
 - **Test.** `test_commands_in_a_copy_of_the_launchers_folder_leave_the_original_alone` in tests/launching/test_ssh.py.
-- **Left.** A copy that was made before this version's first `up` has no such note.
+
+## A copy that an earlier release's folder left
+
+It has no such note. But a keeper that this version has started says which folder launched it, and a `hosts.json` that is older than its folder was copied there.
+The test is `test_a_copy_of_an_earlier_launchers_folder_leaves_the_original_alone` in tests/launching/test_ssh_refusals.py. Until its first `up`, each command in such a folder makes one more connection.
+
+A copy that kept no times, of a cluster that still runs an earlier release, differs from its original in nothing that either has recorded.

@@ -6,6 +6,7 @@
 - **Fix.** For a file, the decoy has its first 64 KiB and stands where `main` had got to. For `/dev/null` it is empty. For a pipe or terminal it stands past its end, so a read gets nothing. A lease holds up any `open` of `/dev/stdin`, which counts as a read.
 - **Test.** `DecoyTest` in tests/clients/test_open_input.py.
 - **Cost.** A copy of up to 64 KiB in each domain.
+- **What failed.** A Troth program that a task started copied its parent's decoy, and so failed that job. It now knows one by its name.
 - **Left.** The job fails in each of these. A task that reads a larger file sees it end early. One that maps, rewinds or calls `pread` on what is really a pipe sees one zero.
 
 No object of the kernel's gives nothing, marks every read, and yet looks worth reading:

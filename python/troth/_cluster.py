@@ -1,8 +1,10 @@
 """A cluster, in the manner of an executor."""
 
+import _thread
 import atexit
 import collections
 import concurrent.futures
+import multiprocessing
 import os
 import shutil
 import sys
@@ -21,9 +23,33 @@ from ._session import Link, Session, find_command
 from ._solver import make_way, solvers_of
 from ._submission import Argument, Content, FileName, Inputs, option_words, word
 
+UNWINDING_SECONDS = 2
 
-def is_dying_of_exception() -> bool:
-    return hasattr(sys, "last_traceback") and not hasattr(sys, "ps1") and not threading.main_thread().is_alive()
+# The temporary folders that nothing refers to any more, each with the process that made it.
+dropped: dict[Path, int] = {}
+
+
+def remove_or_leave(folder: Path) -> None:
+    jobs = sorted({copy.name.partition(".")[0] for copy in folder.glob("machines/*/kept/*/*")})
+    if jobs and hasattr(sys, "last_traceback") and not hasattr(sys, "ps1") and not threading.main_thread().is_alive():
+        print(f"troth: this program may not have saved its results, so they stay. `troth result --dir {folder} JOB` "
+              f"gives those of {', '.join(jobs[:20])}{' and others' if jobs[20:] else ''}", file=sys.stderr)
+    else:
+        shutil.rmtree(folder, ignore_errors=True)
+    dropped.pop(folder, None)
+
+
+def remove_after_unwinding(folder: Path) -> None:
+    """An exception that is to end the program may have dropped the last reference, and does not show until it has."""
+    time.sleep(UNWINDING_SECONDS)
+    remove_or_leave(folder)
+
+
+@atexit.register
+def settle_dropped() -> None:
+    for folder, pid in dropped.copy().items():
+        if pid == os.getpid():
+            remove_or_leave(folder)
 
 
 def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int) -> None:
@@ -32,12 +58,11 @@ def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid:
     if (in_use := link()) is not None:
         in_use.close()
     owner.close()  # which leaves only results and emitted files
-    jobs = sorted({copy.name.partition(".")[0] for copy in folder.glob("machines/*/kept/*/*")})
-    if jobs and is_dying_of_exception():
-        print(f"troth: this program may not have saved its results, so they stay. `troth result --dir {folder} JOB` "
-              f"gives those of {', '.join(jobs[:20])}{' and others' if jobs[20:] else ''}", file=sys.stderr)
-    else:
-        shutil.rmtree(folder, ignore_errors=True)
+    # A worker of `multiprocessing` runs nothing at its exit.
+    if in_use is not None or not threading.main_thread().is_alive() or multiprocessing.parent_process() is not None:
+        return remove_or_leave(folder)
+    dropped[folder] = pid
+    _thread.start_new_thread(remove_after_unwinding, (folder,))  # `threading` has a lock, which a finaliser could meet
 
 
 class Cluster:

@@ -242,7 +242,8 @@ std::optional<Json> Client::refuse_if_copy() {
   std::vector<fs::path> folders = keeper_folders(dir_);
   std::ranges::copy(keeper::list_folder(dir_ / hosts_folder), std::back_inserter(folders));
   const auto is_borrowed = [&](const fs::path& folder) { return keeper::is_borrowed(folder, dir_); };
-  if (folders.empty() ? is_copied_launcher(dir_) : std::ranges::any_of(folders, is_borrowed)) {
+  if (folders.empty() ? is_copied_launcher(dir_, tls_, dialled_)
+                      : std::ranges::any_of(folders, is_borrowed)) {
     throw MayBeCopy(fmt::format(
         "{0} is a copy of the folder of a cluster that is running. To reach that cluster, give its own "
         "folder, or add --connect {1}. To have the copy take its place, run troth up --dir {0} --restored",

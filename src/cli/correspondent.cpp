@@ -89,7 +89,11 @@ void Correspondent::post(const Addressee& job, bool is_emitted, std::span<const 
     for (std::size_t index = 0; const Outgoing& letter : letters)
       put_letter(receiver, job.id, named[index++].blob, line_of(letter), letter);
   };
-  Json request{{"emitted", is_emitted}, {"letters", named}, {"identity", identity}, {"follows", job.follows}};
+  Json request{{"emitted", is_emitted},
+               {"letters", named},
+               {"identity", identity},
+               {"follows", job.follows},
+               {"inherited", job.inherits}};
   for (Instant deadline = now() + patience;;) {
     const Json answer = ask("post", job, request);
     if (answer.contains("kept")) return;
@@ -100,7 +104,9 @@ void Correspondent::post(const Addressee& job, bool is_emitted, std::span<const 
     if (answer.contains("missing")) {
       if (!hindrance.empty()) std::this_thread::sleep_for(200ms);
       try {
+        const Instant began = now();
         request["from"] = put_somewhere(answer["missing"], put);
+        deadline += now() - began;
       } catch (const keeper::NetworkError& error) {
         client_.try_another();
         hindrance = error.what();

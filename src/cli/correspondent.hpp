@@ -14,6 +14,7 @@ struct Addressee {
   std::string id;
   std::string life;
   std::string follows{};  // if given, it takes letters only as the second start of the job with that life
+  bool inherits = false;  // the letters are an earlier job's, which it takes before any others
 };
 
 // A letter on its way to a job. `read` gives its bytes, the same at every call.

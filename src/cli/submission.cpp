@@ -309,6 +309,9 @@ Json upload_elsewhere(Client& client, const std::function<void(keeper::Connectio
 }
 
 void submit(Client& client, Parcel parcel, Duration patience, const std::function<void()>& check) {
+  std::size_t messages = 0;
+  for (const auto& [is_emitted, letters] : parcel.letters) messages += is_emitted ? 0 : letters.size();
+  if (!parcel.letters.empty()) parcel.submission.origins["inherited_messages"] = messages;
   const keeper::Descriptor variables = enclose_variables(parcel);
   const keeper::Submission& submission = parcel.submission;
   ProgressLine progress;
@@ -358,7 +361,8 @@ void submit(Client& client, Parcel parcel, Duration patience, const std::functio
       }
     } else if (answer.value("state", "submitting") != "submitting") {
       if (!parcel.letters.empty())
-        begin_with_letters(client, parcel, {submission.id, answer.at("life")}, patience, check);
+        begin_with_letters(client, parcel, {.id = submission.id, .life = answer.at("life"), .inherits = true},
+                           patience, check);
       return keep_receipt(client.dir(), submission.id, answer.value("life", ""));
     }
     const std::string reason = answer.value("again", answer.value("waiting", ""));

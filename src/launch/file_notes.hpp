@@ -28,6 +28,8 @@ struct FileNote {
     seen_library,  // in such a folder
     checkpoint,    // one may now rest on the earlier notes
     gap,           // a note could not be written
+    writable,      // it was read through a descriptor that can write too
+    had_child,     // which may have changed any file
   };
 
   Kind kind = Kind::read;
@@ -37,7 +39,7 @@ struct FileNote {
   std::uint64_t bytes = 0;
   std::int64_t modified_at = 0;
   std::int64_t changed_at = 0;
-  std::uint64_t hash = 0;  // 0 if it is large, or could not be read
+  std::uint64_t hash = 0;  // or 0
 };
 
 [[nodiscard]] constexpr std::int64_t nanoseconds_of(const timespec& time) {
@@ -53,13 +55,12 @@ inline constexpr std::size_t hashing_step_bytes = 64 << 10;
 
 // It leaves the descriptor's place alone, and suits a signal handler.
 [[nodiscard]] inline FileNote note_of_reading(int descriptor, const struct stat& file,
-                                              std::span<char, hashing_step_bytes> room) {
-  constexpr off_t most_hashed_bytes = 64 << 20;
+                                              std::span<char, hashing_step_bytes> room, bool with_hash) {
   FileNote note{.inode = file.st_ino,
                 .bytes = static_cast<std::uint64_t>(file.st_size),
                 .modified_at = nanoseconds_of(file.st_mtim),
                 .changed_at = nanoseconds_of(file.st_ctim)};
-  if (file.st_size > most_hashed_bytes) return note;
+  if (!with_hash) return note;
   std::uint64_t hash = 1;
   for (off_t at = 0; at < file.st_size; at += std::ssize(room)) {
     const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor, room.data(), room.size(), at));

@@ -45,7 +45,8 @@ void peek(const std::string& way) {
     seen << bytes.substr(0, std::fread(bytes.data(), 1, bytes.size(), stdin));
   }
   // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-  if (way.starts_with("cat") && std::system((way + " >seen").c_str()) != 0) throw std::runtime_error(way);
+  if ((way.starts_with("cat") || way.starts_with('/')) && std::system((way + " >seen").c_str()) != 0)
+    throw std::runtime_error(way);
 }
 
 bool use_copy() {

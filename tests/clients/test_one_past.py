@@ -7,6 +7,7 @@ import shutil
 import signal
 
 from courier_case import COURIER, RESUME, SMALL, TROTH, ResumingCase, texts_in
+from harness import eventually
 
 
 class OnePastTest(ResumingCase):
@@ -45,3 +46,31 @@ class OnePastTest(ResumingCase):
                 for lock in self.scratch.glob("saved/*/*/lock"):
                     fcntl.flock(lingering.enter_context(lock.open()), fcntl.LOCK_SH)
         self.assertEqual(json.loads(self.finish(*steps).stdout)["result"], "BB")
+
+    def test_a_file_whose_envelope_has_gone_is_made_again(self) -> None:
+        steps = ("x=1", "y=2", "go")
+        self.stop_after("y", self.begin(*steps)[0])
+        shutil.rmtree(self.out)
+        next(self.scratch.glob("saved/*/*/emitted/x")).unlink()
+        self.assertEqual(self.finish(*steps).returncode, 0)
+        self.assertEqual(texts_in(self.out), {"x": "1", "y": "2"})
+
+    def test_no_message_overtakes_the_inherited_ones(self) -> None:
+        steps = ("word", "x=", "go")
+        run, job = self.begin(*steps)
+        for name in ("a", "b", "word"):  # the first two widen the moment
+            self.tell(job, name, "first" if name == "word" else "x" * (40 << 20))
+        self.stop_after("x", run)
+        shutil.rmtree(self.dir, ignore_errors=True)
+        run = self.start("run", *SMALL, *RESUME, "--", COURIER, "script", *steps)
+        self.dir = eventually("it has a keeper", lambda: list(self.scratch.glob("tmp/*/machines")))[0].parent
+
+        def find_job() -> str:
+            ended = self.execute(TROTH, "status", "--json", "--dir", self.dir)
+            return "".join(each["id"] for each in json.loads(ended.stdout or "{}").get("jobs", []))
+
+        job = eventually("it is listed", find_job)
+        refused = self.execute(TROTH, "send", "--dir", self.dir, job, "word", "-", input="second")
+        self.assertIn("with other bytes", refused.stderr)
+        self.tell_last(job, "go")
+        self.assertEqual(json.loads(self.end_of(run).stdout)["result"], "first")

@@ -67,3 +67,6 @@ class DecoyTest(CourierCase):
                     if (way, form) != ("size", "{} </dev/null"):  # which reads nothing
                         self.assertEqual(ended.returncode, 1)
                         self.assertIn("was read after troth::run had begun", ended.stderr)
+
+    def test_a_task_may_start_another_troth_program(self) -> None:
+        self.assert_gives("", self.execute(COURIER, "peek", f"{COURIER} script", input="1"))

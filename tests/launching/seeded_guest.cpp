@@ -22,11 +22,15 @@ std::string last_library_in(const std::string& folder, const std::string& how) {
       std::vector<std::filesystem::path>(std::filesystem::directory_iterator(folder), {}));
 }
 
-// Reads three files, and then changes each in another way.
+// Reads five files, and then changes each in another way.
 std::string rewrite(const std::string& folder) {
   std::string word;
-  for (const char* name : {"/log", "/state", "/ticket"}) std::ifstream(folder + name) >> word;
+  for (const char* name : {"/log", "/table", "/tool", "/state", "/ticket"})
+    std::ifstream(folder + name) >> word;
   std::ofstream(folder + "/log", std::ios::app) << " more";
+  std::fstream(folder + "/table") << "other";
+  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+  if (std::system(("echo more >>" + folder + "/tool").c_str()) != 0) return "";
   std::ofstream(folder + "/draft") << "next";
   std::filesystem::rename(folder + "/draft", folder + "/state");
   std::filesystem::remove(folder + "/ticket");
@@ -47,6 +51,7 @@ std::string seed_from(const std::string& how, std::string word) {
   if (how == "getenv") return std::getenv(word.c_str());  // NOLINT(concurrency-mt-unsafe)
   if (how == "tried" || how == "listed") return seed_in(dlopen(last_library_in(word, how).c_str(), RTLD_NOW));
   if (how == "own") return rewrite(word);
+  if (how == "writable") std::fstream(word) >> word;
   if (how == "file") std::ifstream(word) >> word;
   return word;
 }

@@ -286,6 +286,13 @@ class BatchNodeTest(SlurmTest):
         self.give_it_up()
         self.await_end()
 
+    def test_it_ends_although_the_step_had_left_out_that_node(self) -> None:
+        self.batch(HOLD, "--nodes=3 --no-requeue", f"{SRUN} --nodes=2 --exclude=n1")
+        self.lose_first_node()
+        self.give_it_up()
+        self.finish("troth-1.0")
+        self.await_end()
+
     def test_it_stays_for_another_step(self) -> None:
         other = "srun --overlap --nodes=1 --nodelist=n3 --mem=1 --no-kill sleep 600"
         self.batch(HOLD, "--nodes=3 --no-requeue", f"{other} & sleep 2; {SRUN} --overlap")
@@ -307,6 +314,14 @@ class InputTest(SlurmTest):
         for producer, total in (("sleep 4; echo 20 22", 42), ("sleep 4", 0), ("seq 1000000", 500000500000)):
             step = self.ada(f"({producer}) | {SRUN} --nodes=3 troth run -- guest sum")
             self.assertEqual((step.returncode, step.stdout), (0, f"{total}\n"), step.stderr)
+
+    def test_a_large_input_goes_with_the_first_start(self) -> None:
+        report = json.loads(self.ada(f"seq 1000000 | {SRUN} --nodes=3 troth run --json -- guest sum").stdout)
+        self.assertEqual((report["result"], "-input" in report["id"]), ("500000500000", False))
+
+    def test_no_byte_is_dropped_of_one_that_pauses(self) -> None:
+        step = self.ada(f"(echo 2; sleep 5; echo 10; sleep 2; echo 30) | {SRUN} --nodes=3 troth run -- guest sum")
+        self.assertEqual((step.returncode, step.stdout), (0, "42\n"), step.stderr)
 
 
 class ResumeTest(SlurmTest):

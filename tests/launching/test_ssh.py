@@ -218,7 +218,7 @@ class SshTest(SshLab):
         self.troth("up", *options)
         self.hosts.write_text(three)
         self.assert_refused("both copies of a result", "up", "--dir", self.dir, *options)
-        self.assert_refused("--one-disk", "submit", "--dir", self.dir, *self.scripted())
+        self.assertEqual(self.wait(self.submit())["machines"], 1)
         for again in (("--disk", self.dir), ("--disk", self.dir), ()):
             self.troth("up", *options, *again)
         self.assertEqual(self.wait(self.submit())["machines"], 3)

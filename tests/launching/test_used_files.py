@@ -20,7 +20,7 @@ class UsedFilesTest(AllocationTest):
         self.command = (self.script(f"cd {self.scratch}; exec {GUEST} {self.scratch} {how} {path}"),)
 
     def test_a_file_that_a_task_or_main_has_read(self) -> None:
-        for how, path in (("file", self.seed), ("early", "data/seed")):
+        for how, path in (("file", self.seed), ("writable", self.seed), ("early", "data/seed")):
             self.use(how, path)
             self.assert_told_apart(self.seed.write_text, f"{self.seed} has changed")
 
@@ -35,8 +35,10 @@ class UsedFilesTest(AllocationTest):
         size = 65 << 20
         give("1")
         self.preempt()
-        give("2")
+        self.seed.touch()
         self.assert_refused("seed may have changed")
+        give("1")  # as `cp -p` does
+        self.assertEqual(self.finish(), ("1", True))
 
     def test_a_link_that_leads_elsewhere(self) -> None:
         def give(seed: str) -> None:
@@ -64,7 +66,7 @@ class UsedFilesTest(AllocationTest):
         self.assertEqual(self.finish(), ("1", True))
 
     def test_the_job_may_change_what_it_has_read(self) -> None:
-        for name in ("log", "state", "ticket"):
+        for name in ("log", "table", "tool", "state", "ticket"):
             (self.data / name).write_text("1")
         self.use("own", self.data)
         self.preempt(signal.SIGKILL)

@@ -27,9 +27,10 @@ os.kill(os.getpid(), 9)
 
 SAVES_NOTHING = """
 import sys, troth
-with troth.Cluster(workers=1) as cluster:
-    result = cluster.submit(sys.argv[1], "script", "x:1", id="dear").result()
-print(cluster.dir, 1 / int(sys.argv[2]))
+def solve():
+    with troth.Cluster(workers=1) as cluster:
+        return cluster.submit(sys.argv[1], "script", "x:1", id="dear").result()
+print(solve(), 1 / int(sys.argv[2]))
 """
 
 

@@ -1,5 +1,7 @@
 #include "cli/launch/inherited_letters.hpp"
 
+#include <sstream>
+
 #include "folder/envelope.hpp"
 
 namespace troth::cli {
@@ -23,6 +25,11 @@ bool inherit_kind(const std::vector<fs::path>& earlier, const fs::path& own, boo
   std::set<fs::path> taken;
   std::vector<fs::path> damaged;
   for (const fs::path& run : earlier) {
+    std::istringstream names(keeper::read_if_present(keeper::lasting_names(run, is_emitted)).value_or(""));
+    for (std::string name; std::getline(names, name, '\0') && !names.eof();) {
+      const fs::path envelope = keeper::lasting_envelopes(run, is_emitted) / name;
+      if (!name.empty() && !fs::exists(envelope)) damaged.push_back(envelope);
+    }
     for (const fs::path& envelope : keeper::read_folder(keeper::lasting_envelopes(run, is_emitted))) {
       const fs::path name = envelope.filename();
       if (taken.contains(name)) continue;
@@ -36,10 +43,15 @@ bool inherit_kind(const std::vector<fs::path>& earlier, const fs::path& own, boo
       taken.insert(name);
     }
   }
-  for (const fs::path& name : taken) OpenFile(folder / name, O_RDONLY).sync();
+  std::string names;
+  for (const fs::path& name : taken) {
+    OpenFile(folder / name, O_RDONLY).sync();
+    names += name.string() + '\0';
+  }
   OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
+  replace_whole_file(keeper::lasting_names(own, is_emitted), names);
   std::erase_if(damaged, [&](const fs::path& envelope) { return taken.contains(envelope.filename()); });
-  for (const fs::path& envelope : damaged) remark("troth: {} is damaged\n", envelope.string());
+  for (const fs::path& envelope : damaged) remark("troth: {} is damaged or gone\n", envelope.string());
   return damaged.empty();
 }
 
@@ -63,9 +75,8 @@ bool letters_agree(const fs::path& one, const fs::path& other) {
 }
 
 bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) {
-  // A job that still needs a lost message asks for it again.
-  (void)inherit_kind(earlier, own, false);
-  return inherit_kind(earlier, own, true);
+  const bool has_messages = inherit_kind(earlier, own, false);
+  return inherit_kind(earlier, own, true) && has_messages;
 }
 
 std::vector<LetterBatch> letters_of(const fs::path& run) {

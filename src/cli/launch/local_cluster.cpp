@@ -15,6 +15,7 @@
 #include "catalog/handover.hpp"
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/rekey.hpp"
+#include "cli/launch/lost_machines.hpp"
 #include "cli/paths.hpp"
 #include "cli/sides.hpp"
 #include "control/job_environment.hpp"
@@ -289,6 +290,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
       }
     };
     std::map<fs::path, int> starting;
+    std::vector<KeeperReviver> revivers;
     const auto await_starting = [&] {
       for (const auto& each : std::exchange(starting, {}))
         tolerate(each.first, [&] { await_keeper(each.first, each.second); });
@@ -310,6 +312,7 @@ void start_cluster(const ClusterOptions& options, int leash) {
         tolerate(folder, [&] {
           next++->get();
           const int pid = pids.emplace_back(start_keeper(folder, leash));
+          if (leash >= 0) revivers.emplace_back(folder, folder.filename(), leash, pid);
           if (addresses.empty()) return addresses.push_back(await_keeper(folder, pid));
           starting[folder] = pid;
         });
@@ -319,7 +322,9 @@ void start_cluster(const ClusterOptions& options, int leash) {
     all_tried = true;
     if (!failures.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(failures, "\ntroth: ")));
     Client client(dir);
-    await_machines(client, machines - retired, 60s);
+    await_machines(client, machines - retired, 60s, [&] {
+      for (KeeperReviver& keeper : revivers) (void)keeper.keep_alive();
+    });
     if (leash < 0 && !fs::exists(dir / opened_file)) replace_whole_file(dir / opened_file, "");
   } catch (const std::exception& failure) {
     // A cluster that has run before stays up, since it may be waiting for `troth forget`.

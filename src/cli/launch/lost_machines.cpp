@@ -20,11 +20,11 @@ constexpr Duration stuck_limit = 30s;  // far longer than an election
 
 }  // namespace
 
-KeeperReviver::KeeperReviver(const fs::path& folder, std::string name, int leash)
+KeeperReviver::KeeperReviver(const fs::path& folder, std::string name, int leash, int pid)
     : folder_(fs::absolute(folder)),
       name_(std::move(name)),
       leash_(leash),
-      pid_(keeper::running_keeper(folder_).value_or(0)) {}
+      pid_(keeper::running_keeper(folder_).value_or(pid)) {}
 
 bool KeeperReviver::keep_alive() {
   if (pid_ == 0) return false;

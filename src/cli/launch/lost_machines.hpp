@@ -9,7 +9,7 @@ namespace troth::cli {
 class KeeperReviver {
  public:
   // Requires: the keeper of `folder` is a child of this process.
-  KeeperReviver(const fs::path& folder, std::string name, int leash);
+  KeeperReviver(const fs::path& folder, std::string name, int leash, int pid = 0);
 
   // Returns false once the keeper has gone for good. One that was told to stop stays so.
   [[nodiscard]] bool keep_alive();

@@ -25,18 +25,22 @@ unsigned restarts_of(const std::string& id) {
   return restarts;
 }
 
-// main() may want only a line of an input that never ends. So it gets what comes within a moment, and is
-// started again if it wants more. For a pipe the moment and the size grow, so that those starts are few.
-void add_more_for_main(Parcel& parcel, unsigned restarts) {
-  const auto size = [&] { return parcel.standard_input->blob().bytes; };
+// main() may want only a line of an input that never ends. So it gets what comes before a silence, and is
+// started again if it wants more. For a pipe the limits grow, so that those starts are few.
+void add_more_for_main(Parcel& parcel, unsigned restarts, double seconds_to_start) {
   const auto sent = parcel.submission.inputs.find(keeper::beginning_of_input);
-  const std::uint64_t before = sent != parcel.submission.inputs.end() ? sent->second.bytes : 0;
-  const std::uint64_t most_bytes = std::max(16 * before, std::uint64_t{4} << 20);
-  const Duration moment = to_duration(0.25 * std::pow(::isatty(STDIN_FILENO) != 0 ? 1 : 1.5, restarts));
+  std::uint64_t bytes = sent != parcel.submission.inputs.end() ? sent->second.bytes : 0;
+  const std::uint64_t most_bytes = std::max(8 * bytes, std::uint64_t{64} << 20);
+  const double growth = std::pow(::isatty(STDIN_FILENO) != 0 ? 1 : 1.5, restarts);
+  const Duration silence = to_duration(std::max(0.25 * growth, seconds_to_start));
   Instant deadline = Instant::max();
+  Instant silent_at = Instant::max();
   add_standard_input(parcel, [&] {
-    if (size() > before) deadline = std::min(deadline, keeper::now() + moment);
-    return size() >= most_bytes || keeper::now() > deadline;
+    if (std::exchange(bytes, parcel.standard_input->blob().bytes) != parcel.standard_input->blob().bytes) {
+      silent_at = keeper::now() + silence;
+      deadline = std::min(deadline, silent_at + to_duration(5 * growth * growth));
+    }
+    return bytes >= most_bytes || keeper::now() > std::min(deadline, silent_at);
   });
 }
 
@@ -50,7 +54,8 @@ void add_more_input(Parcel& parcel, Client& client, const Json& first, const std
                                                                     ? "end it with Ctrl-D"
                                                                     : "it starts again once that has ended");
   }
-  wants_all ? add_standard_input(parcel) : add_more_for_main(parcel, restarts_of(earlier.id));
+  wants_all ? add_standard_input(parcel)
+            : add_more_for_main(parcel, restarts_of(earlier.id), first.at("seconds"));
   parcel.letters.clear();
   // It emits its files again.
   Correspondent mail(client, check);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/asio/ip/host_name.hpp>
 #include <sstream>
 
 #include "cli/launch/host.hpp"
@@ -81,8 +82,24 @@ Plan make_plan(const fs::path& dir, const ClusterOptions& options) {
   return plan;
 }
 
-// The coordinator makes this test for each job. Here it only tells the user sooner.
-void require_two_disks(const keeper::Tls& tls, const Names& addresses) {
+// What the keeper of a host that has yet to start one would say of itself. None if it would not share the
+// disk of `first`.
+std::optional<keeper::Member> sharer_on(SshSession& host, const keeper::Caller& caller,
+                                        const keeper::Member& first) {
+  const auto held = caller.connect(first.address, 3s);
+  const Json proof = held->call("prove_folder");
+  host.send({{"seek", fs::path(proof.value("dir", first.dir)) / proof.at("file").get<std::string>()}});
+  const Json answer = host.receive();
+  if (!answer.at("found")) return std::nullopt;
+  keeper::Member member = answer;
+  member.name = host.host().name;
+  return member;
+}
+
+// The coordinator makes this test for each job. Here it tells the user sooner, and before `newcomers` can
+// spoil a cluster that works.
+void require_two_disks(const keeper::Tls& tls, const Names& addresses,
+                       const std::vector<SshSession*>& newcomers = {}) {
   const keeper::Caller caller(tls);
   keeper::DiskPairs disks;
   keeper::HostCensus census;
@@ -92,6 +109,11 @@ void require_two_disks(const keeper::Tls& tls, const Names& addresses) {
       const keeper::Member& member = members.emplace_back(caller.call(address, "member"));
       census.add(member);
       if (member.one_disk || (members.size() > 1 && !disks.share(caller, members.front(), member))) return;
+    }
+    for (SshSession* const host : newcomers) {
+      const std::optional<keeper::Member> member = sharer_on(*host, caller, members.front());
+      if (!member) return;
+      census.add(members.emplace_back(*member));
     }
   } catch (const std::runtime_error&) {
     return;
@@ -149,17 +171,29 @@ class Launch {
 
   // Clusters that share credentials and a --disk have the same paths on their hosts.
   void refuse_others_folders(const fs::path& dir) const {
+    const bool is_new_here = !founded_ || keeper::is_older_than_its_folder(dir / hosts_file);
     for (const Arrival& arrival : arrivals_) {
       const bool is_anothers = arrival.launcher.inode != 0 ? keeper::is_another_than(dir, arrival.launcher)
-                                                           : !founded_ && !plan_.disk.empty();
+                                                           : is_new_here && !plan_.disk.empty();
       if (arrival.has_disk && is_anothers)
         keeper::refuse_borrowed(fmt::format("{} on {}", arrival.facts.path, arrival.session->host().name),
                                 dir);
     }
   }
 
-  // Returns the addresses of all that run.
-  Names start(const security::Credentials& credentials, bool for_good) {
+  // Those that are not among the `known` hosts, and have no keeper's folder. None if all are so.
+  [[nodiscard]] std::vector<SshSession*> newcomers(const Names& known) const {
+    std::vector<SshSession*> found;
+    for (const Arrival& arrival : arrivals_) {
+      if (!arrival.has_disk && std::ranges::count(known, arrival.session->host().name) == 0)
+        found.push_back(arrival.session);
+    }
+    return found.size() < arrivals_.size() ? found : std::vector<SshSession*>();
+  }
+
+  // Starts all but those that are for `later`, and returns the addresses of all that run.
+  Names start(const security::Credentials& credentials, bool for_good,
+              const std::vector<SshSession*>& later = {}) {
     order_.credentials = credentials.pack();
     founded_ = founded_ || std::ranges::any_of(arrivals_, &Arrival::has_disk);
     for_good_ = for_good;
@@ -170,7 +204,7 @@ class Launch {
     }
     std::vector<SshSession*> starting;
     for (const Arrival& arrival : arrivals_) {
-      if (!arrival.address.empty()) continue;
+      if (!arrival.address.empty() || std::ranges::count(later, arrival.session) > 0) continue;
       command(*arrival.session);
       if (addresses_.empty()) {
         await(*arrival.session);
@@ -179,6 +213,8 @@ class Launch {
       }
     }
     for (SshSession* session : starting) await(*session);
+    std::erase_if(arrivals_,
+                  [&](const Arrival& arrival) { return std::ranges::count(later, arrival.session) == 0; });
     if (addresses_.empty()) report_failures();
     return addresses_;
   }
@@ -240,9 +276,12 @@ Names hosts_of(const fs::path& dir) {
   return names;
 }
 
-bool is_copied_launcher(const fs::path& dir) {
-  const Plan plan = keeper::load_versioned(dir / hosts_file).value_or(Plan{});
-  return keeper::is_another_than(dir, plan.home);
+bool is_copied_launcher(const fs::path& dir, const keeper::Tls& tls, const std::string& keeper_address) {
+  const std::optional<Json> saved = keeper::load_versioned(dir / hosts_file);
+  if (!saved) return false;
+  if (const Plan plan = *saved; plan.home.inode != 0) return keeper::is_another_than(dir, plan.home);
+  return keeper::is_older_than_its_folder(dir / hosts_file) ||
+         keeper::is_another_than(dir, keeper::launcher_at(tls, keeper_address));
 }
 
 void drop_host(const fs::path& dir, const std::string& name) {
@@ -301,19 +340,31 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) : dir_(fu
   std::erase_if(plan.hosts,
                 [&](const HostEntry& host) { return std::ranges::count(launch.retired(), host.name) > 0; });
   if (plan.home.inode == 0 || options.origin != Origin::untold) plan.home = keeper::home_of(dir);
-  const auto save_plan = [&] { replace_whole_file(dir / hosts_file, Json(plan).dump(2) + "\n"); };
-  // A cluster that has run before stays up whatever follows, since it may be waiting for `troth forget`.
-  if (founded) save_plan();
-  const Names addresses = launch.start(credentials, founded);
-  if (founded) {
+  const auto save_plan = [&](const std::vector<SshSession*>& without = {}) {
+    Plan saved = plan;
+    for (const SshSession* const each : without)
+      std::erase_if(saved.hosts, [&](const HostEntry& host) { return host.name == each->host().name; });
+    replace_whole_file(dir / hosts_file, Json(saved).dump(2) + "\n");
+  };
+  const auto start = [&](const std::vector<SshSession*>& later) {
+    // A cluster that has run before stays up whatever follows, since it may be waiting for `troth forget`.
+    if (founded) save_plan(later);
+    Names addresses = launch.start(credentials, founded, later);
     // A host that ssh did not reach may be running all the same.
     Names peers = addresses;
     if (launch.has_failures()) {
       std::ranges::copy_if(keeper::read_addresses(dir / keeper::peers_file), std::back_inserter(peers),
                            [&](const std::string& peer) { return std::ranges::count(addresses, peer) == 0; });
     }
-    write_peers(dir, peers);
+    if (founded) write_peers(dir, peers);
+    return addresses;
+  };
+  if (const auto newcomers = launch.newcomers(hosts_of(dir));
+      founded && !newcomers.empty() && !plan.settings.value("one_disk", false)) {
+    const Names earlier = start(newcomers);
+    if (!launch.has_failures()) require_two_disks(Client(dir, earlier).tls(), earlier, newcomers);
   }
+  const Names addresses = start({});
   launch.report_failures();
   Client client(dir, addresses);
   await_machines(client, static_cast<std::uint32_t>(addresses.size()), 60s);
@@ -389,7 +440,15 @@ void serve_launch(const Json& greeting) {
                  {"retired", fs::exists(folder / keeper::retired_file)},
                  {"address", running.empty() ? "" : running.front()}});
 
-  const std::optional<Json> order = hear_launcher();
+  std::optional<Json> order = hear_launcher();
+  if (order && order->contains("seek")) {
+    fs::path existing = folder;
+    while (!fs::exists(existing) && existing.has_relative_path()) existing = existing.parent_path();
+    tell_launcher(
+        {{"found", keeper::is_on_disk_of(fs::absolute(existing / "."), order->at("seek").get<std::string>())},
+         {"launched_on", boost::asio::ip::host_name()}});
+    order = hear_launcher();
+  }
   if (!order || !order->contains("name")) return;
   const auto undo = [&, was_there = fs::exists(folder)] {
     stop_keepers({folder});

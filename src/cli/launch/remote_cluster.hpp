@@ -19,7 +19,8 @@ namespace troth::cli {
 [[nodiscard]] Names hosts_of(const fs::path& dir);
 
 // Whether it is a copy of the folder from which hosts were started.
-[[nodiscard]] bool is_copied_launcher(const fs::path& dir);
+[[nodiscard]] bool is_copied_launcher(const fs::path& dir, const keeper::Tls& tls,
+                                      const std::string& keeper_address);
 
 // Has a later `up` of the folder leave this host out.
 void drop_host(const fs::path& dir, const std::string& name);

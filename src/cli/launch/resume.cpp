@@ -12,6 +12,7 @@
 #include "cli/output.hpp"
 #include "control/job_environment.hpp"
 #include "folder/checkpoint_store.hpp"
+#include "folder/envelope.hpp"
 #include "launch/file_notes.hpp"
 #include "launch/resuming.hpp"
 
@@ -27,6 +28,7 @@ constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
 constexpr const char* draining_file = "draining";
 constexpr std::chrono::seconds draining_patience{60};
+constexpr std::chrono::seconds pulse_interval{2};
 constexpr int tries_to_read = 10;
 
 struct RunNote {
@@ -230,8 +232,8 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
     has_emitted = has_emitted || fs::exists(keeper::emitters_file(run));
   }
   if (has_emitted) replace_whole_file(keeper::emitters_file(own), identity);
-  // The letters come first, so that a run with any part has them all. Only the root can emit a lost one
-  // again.
+  // The letters come first, so that a run with any part has them all. Only from the root can a lost one be
+  // emitted again, or be sent with other bytes.
   const std::optional<Found> found =
       inherit_letters(earlier, own) ? newest_checkpoint(holdings) : std::nullopt;
   if (found) {
@@ -295,6 +297,10 @@ LastingCheckpoints::LastingCheckpoints(fs::path folder) : folder_(std::move(fold
 }
 
 LastingCheckpoints::~LastingCheckpoints() {
+  if (pulse_) {
+    pulse_.reset();
+    note_life(folder_, {});
+  }
   try {
     if (ending_.empty()) {
       // Only the last to leave can tell that there is nothing to resume.
@@ -335,7 +341,7 @@ Json LastingCheckpoints::settings() const {
   return {{"checkpoint_dir", folder_}, {"leaves_checkpoints", true}};
 }
 
-void LastingCheckpoints::adopt(Parcel& parcel) const {
+void LastingCheckpoints::adopt(Parcel& parcel) {
   keeper::Submission& submission = parcel.submission;
   for (const fs::path& run : keeper::list_folder(folder_.parent_path())) {
     try {
@@ -352,6 +358,8 @@ void LastingCheckpoints::adopt(Parcel& parcel) const {
   }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
+  note_life(folder_, 2 * pulse_interval);
+  pulse_.emplace(pulse_interval, [this] { note_life(folder_, 2 * pulse_interval); });
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {

@@ -8,6 +8,7 @@
 // that run a cluster hold a lock on its RUN, so a RUN without one has been abandoned.
 #pragma once
 
+#include "cli/launch/repeater.hpp"
 #include "cli/submission.hpp"
 
 namespace troth::cli {
@@ -34,7 +35,7 @@ class LastingCheckpoints {
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
   // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
   // The parcel gets their letters too. Throws if the name is in use for another job.
-  void adopt(Parcel& parcel) const;
+  void adopt(Parcel& parcel);
   // The allocation is ending. Returns once the keepers of those folders have stopped.
   void make_final_cut(const std::vector<fs::path>& keepers) const;
 
@@ -45,6 +46,7 @@ class LastingCheckpoints {
   fs::path folder_;
   keeper::Descriptor lock_;
   std::string ending_;
+  std::optional<Repeater> pulse_;
 };
 
 }  // namespace troth::cli

@@ -27,10 +27,19 @@ bool is_alive(const std::string& address) {
   return !dial.error || dial.is_refused();
 }
 
-bool runs_script_on(const std::string& node) {
+// "" unless the job is running, and has a script.
+std::string node_of_script() {
+  constexpr std::string_view key = "BatchHost=";
   const Names job = ask_slurm({"scontrol", "show", "job", slurm_job_name()});
   const auto says = [&](const std::string& word) { return std::ranges::count(job, word) > 0; };
-  return says("JobState=RUNNING") && says("BatchHost=" + node) && !says("BatchFlag=0");
+  const auto host = std::ranges::find_if(job, [&](const std::string& word) { return word.starts_with(key); });
+  return says("JobState=RUNNING") && !says("BatchFlag=0") && host != job.end() ? host->substr(key.size())
+                                                                               : "";
+}
+
+bool is_taken_out(const std::string& node, const std::string& own_node) {
+  const Names nodes = allocated_nodes();
+  return std::ranges::count(nodes, own_node) > 0 && std::ranges::count(nodes, node) == 0;
 }
 
 bool is_only_step() {
@@ -59,7 +68,8 @@ Names ask_slurm(Names command) {
   keeper::Environment environment = keeper::own_environment();
   std::erase_if(environment, [](const auto& variable) {
     const std::string& name = variable.first;
-    return name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SCONTROL_");
+    return name.starts_with("SQUEUE_") || name.starts_with("SCANCEL_") || name.starts_with("SCONTROL_") ||
+           name == "SLURM_CLUSTERS";
   });
   const keeper::Draft output(fs::temp_directory_path());
   const keeper::Descriptor nothing("/dev/null", O_RDWR);
@@ -99,17 +109,16 @@ std::optional<fs::path> input_of_srun(const keeper::Blob& contents) {
   return files.size() == 1 ? std::optional(*files.begin()) : std::nullopt;
 }
 
-void end_allocation_if_script_died(const SlurmNode& missing, const std::string& own_node) {
-  if (!slurm_variable("SLURM_HET_SIZE").empty() || !runs_script_on(missing.name)) return;
-  for (const Instant deadline = keeper::now() + verdict_limit;;
+void end_allocation_if_script_died(const std::optional<SlurmNode>& missing, const std::string& own_node) {
+  const std::string node = slurm_variable("SLURM_HET_SIZE").empty() ? node_of_script() : "";
+  if (node.empty() || node == own_node) return;
+  for (const Instant deadline = keeper::now() + verdict_limit; !is_taken_out(node, own_node);
        std::this_thread::sleep_for(asking_interval)) {
-    const Names nodes = allocated_nodes();
-    if (std::ranges::count(nodes, own_node) > 0 && std::ranges::count(nodes, missing.name) == 0) break;
-    if (is_alive(missing.address) || keeper::now() > deadline) return;
+    if (!missing || missing->name != node || is_alive(missing->address) || keeper::now() > deadline) return;
     check_interrupt();
   }
-  if (!is_only_step() || !runs_script_on(missing.name)) return;
-  remark("troth: the batch script died with {}, so its allocation is cancelled\n", missing.name);
+  if (!is_only_step() || node_of_script() != node) return;
+  remark("troth: the batch script died with {}, so its allocation is cancelled\n", node);
   ask_slurm({"scancel", slurm_job_name()});
 }
 

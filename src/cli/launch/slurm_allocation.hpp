@@ -24,9 +24,9 @@ struct SlurmNode {
   std::string address;  // where its keeper listened
 };
 
-// Slurm holds an allocation until its time limit if the batch script's node has died. If `missing` is that
-// node and is silent, this waits for Slurm to give it up, and then cancels the allocation unless another step
-// runs.
-void end_allocation_if_script_died(const SlurmNode& missing, const std::string& own_node);
+// Slurm holds an allocation until its time limit if the batch script's node has died. Once Slurm has given
+// that node up, this cancels the allocation unless another step runs. It waits for that if `missing` is that
+// node and is silent.
+void end_allocation_if_script_died(const std::optional<SlurmNode>& missing, const std::string& own_node);
 
 }  // namespace troth::cli

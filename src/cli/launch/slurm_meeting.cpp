@@ -77,8 +77,8 @@ void Meeting::leave_if_finished() const {
 
 bool Meeting::claim_report() const {
   leave_if_finished();
-  std::error_code ignored;
-  return fs::create_directory(folder_ / "reporting", ignored);
+  std::error_code problem;  // a full disk is no other task's claim
+  return fs::create_directory(folder_ / "reporting", problem) || (problem && !keeper::means_absence(problem));
 }
 
 void Meeting::finish(const Json& outcome) {

@@ -3,12 +3,16 @@
 // them.
 #pragma once
 
+#include "base/clock.hpp"
 #include "control/files.hpp"
 
 namespace troth::cli {
 
 // Returns the folder in which that run's nodes are to keep their notes.
 std::filesystem::path begin_file_notes(const std::filesystem::path& run);
+
+// The run's tasks may have been at work until now, and may go on for that long. It does not throw.
+void note_life(const std::filesystem::path& run, Duration more);
 
 // Throws std::runtime_error, naming them, if any is not what that run's checkpoint may rest on.
 void require_same_files(const std::filesystem::path& run);

@@ -29,6 +29,18 @@ void leave_letter(const Machine& machine, const std::string& line, bool is_emitt
   });
 }
 
+void list_names(const fs::path& file, const std::string& names) {
+  const OpenFile list(file, O_WRONLY | O_APPEND | O_CREAT);
+  const std::uintmax_t before = fs::file_size(file);
+  try {
+    list.write_all(names);
+    list.sync();
+  } catch (const std::system_error&) {
+    fs::resize_file(file, before);
+    throw;
+  }
+}
+
 }  // namespace
 
 std::size_t LastingLetters::count_ready(const JobRecord& job, bool is_emitted,
@@ -48,20 +60,31 @@ std::size_t LastingLetters::count_ready(const JobRecord& job, bool is_emitted,
   });
   in_background([&machine = machine_, id = job.submission.id, life = job.life, is_emitted, rest, then,
                  emitters = job.identity.empty() ? emitters_ : job.identity] {
+    const fs::path run = machine.config.checkpoint_dir;
     Names left;
+    std::string names;
     std::string problem;
-    for (const Letter& letter : rest) {
+    const auto try_for = [&](const Letter& letter, const Action& step) {
       try {
-        if (const fs::path note = emitters_file(machine.config.checkpoint_dir);
-            is_emitted && !emitters.empty() && !fs::exists(note))
-          replace_whole_file(note, emitters);
-        leave_letter(machine, letter_line(id, life, is_emitted, letter.name), is_emitted, letter);
-        left.push_back(letter.blob.hash);
+        step();
+        return true;
       } catch (const std::exception& error) {
         problem = fmt::format("{} cannot be kept in --checkpoint-dir: {}",
                               launch::describe_letter(is_emitted, letter.name), error.what());
+        return false;
       }
+    };
+    for (const Letter& letter : rest) {
+      try_for(letter, [&] {
+        if (is_emitted && !emitters.empty() && !fs::exists(emitters_file(run)))
+          replace_whole_file(emitters_file(run), emitters);
+        leave_letter(machine, letter_line(id, life, is_emitted, letter.name), is_emitted, letter);
+        left.push_back(letter.blob.hash);
+        names += letter.name + '\0';
+      });
     }
+    if (!names.empty() && !try_for(rest.front(), [&] { list_names(lasting_names(run, is_emitted), names); }))
+      left.clear();
     then(left, problem);
   });
   return ready;

@@ -11,9 +11,7 @@ namespace troth::keeper {
 
 namespace {
 
-constexpr std::chrono::milliseconds feeder_pause{10};
-// The read that empties the pipe signals just afterwards. If it is later than this, that costs an attempt.
-constexpr int pauses_before_arming = 25;
+constexpr std::chrono::milliseconds feeder_pause{4};
 
 Descriptor reopened(const Descriptor& pipe, int flags) {
   return {"/proc/self/fd/" + std::to_string(pipe.get()), flags};
@@ -70,7 +68,9 @@ void Tripwire::feed(const fs::path& beginning, const std::stop_token& stop) {
     }
   });
   while (!is_empty()) pause(0);
-  for (int pauses = 0; pauses < pauses_before_arming; ++pauses) pause(0);
+  // The read that emptied it signals just afterwards, and if that is late it costs an attempt. After a longer
+  // pause, a program might take the silence for the end.
+  pause(0);
 }
 
 void Tripwire::arm() {

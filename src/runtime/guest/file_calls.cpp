@@ -1,6 +1,7 @@
 #include "runtime/guest/file_calls.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -8,10 +9,12 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
+#include <filesystem>
 #include <utility>
 
 #include "runtime/guest/file_notebook.hpp"
 #include "runtime/guest/imports.hpp"
+#include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -82,9 +85,8 @@ std::size_t used_slots = 0;
   const char* const path = text(call.path);
   const int folder = folder_of(call.path);
   const Word flags = call.act == Act::opens ? words[call.path + 1] : 0;
-  const bool changes =
-      call.act >= Act::changes || (flags & O_ACCMODE) != O_RDONLY ||
-      (call.act == Act::opens_stream && (*text(1) != 'r' || std::strchr(text(1), '+') != nullptr));
+  const bool changes = call.act >= Act::changes || (flags & (O_WRONLY | O_TRUNC | O_APPEND)) != 0 ||
+                       (call.act == Act::opens_stream && *text(1) != 'r');
   int error = errno;
   if (changes) note_coming_change(folder, path);
   if (const std::size_t target = 2 * call.path + 1; call.act == Act::renames)
@@ -123,6 +125,13 @@ constexpr std::array<Function*, sizeof...(Indices)> ways_through(std::index_sequ
 
 void watch_file_calls() {
   if (!open_file_notebook()) return;
+  // Libraries' constructors have run already.
+  for (const int descriptor : open_descriptors()) {
+    std::error_code ignored;
+    if (descriptor > STDERR_FILENO && (fcntl(descriptor, F_GETFL) & (O_WRONLY | O_PATH)) == 0)
+      note_opened_for_reading(AT_FDCWD, std::filesystem::read_symlink(path_of(descriptor), ignored).c_str(),
+                              descriptor);
+  }
   redirect_calls([](std::string_view name, void* function) -> void* {
     const auto* const call = std::ranges::find(watched_calls, plain_name(name), &Call::name);
     if (call == watched_calls.end()) return nullptr;

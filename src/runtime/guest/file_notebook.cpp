@@ -4,6 +4,7 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -28,7 +29,9 @@ using Kind = FileNote::Kind;
 struct Notebook {
   std::array<char, PATH_MAX> file;
   std::int64_t began_at;
+  long earlier_faults;  // of the children of a script that became this program
   std::atomic<bool> has_gap;
+  std::atomic<off_t> hashed_bytes;
   std::atomic<std::uint64_t> written;
   std::atomic<std::uint64_t> lasting;
   std::array<std::atomic<std::uint64_t>, 16384> recent;  // keys of notes that need not be repeated
@@ -55,6 +58,20 @@ bool stat_unwatched(int folder, const char* path, struct stat& file) {
 // A younger one may be the work of a task's child, which nothing here sees.
 bool is_older_than_run(const struct stat& file) {
   return launch::nanoseconds_of(file.st_ctim) <= notebook->began_at;
+}
+
+// A task may read only a header from each of thousands.
+bool is_worth_hashing(off_t bytes) {
+  constexpr off_t mebibyte = 1 << 20;
+  return bytes <= off_t{launch::hashing_step_bytes} ||
+         (bytes <= 64 * mebibyte && (notebook->hashed_bytes += bytes) <= 256 * mebibyte);
+}
+
+// Each child that has been waited for adds to it.
+long faults_of_children() {
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  return usage.ru_minflt;
 }
 
 bool append(const FileNote& note) {
@@ -92,9 +109,16 @@ struct Entry {
     return std::ranges::none_of(std::array{"/proc/", "/sys/", "/etc/", "/run/"}, is_in);
   }
 
+  [[nodiscard]] std::uint64_t key_of(Kind kind) const {
+    return XXH64(path.data(), path_bytes, static_cast<std::uint64_t>(kind));
+  }
+  static std::atomic<std::uint64_t>& slot_of(std::uint64_t key) {
+    return notebook->recent[key % notebook->recent.size()];
+  }
+
   void write_once(Kind kind, const auto& fill) {
-    const std::uint64_t key = XXH64(path.data(), path_bytes, static_cast<std::uint64_t>(kind));
-    std::atomic<std::uint64_t>& slot = notebook->recent[key % notebook->recent.size()];
+    const std::uint64_t key = key_of(kind);
+    std::atomic<std::uint64_t>& slot = slot_of(key);
     if (slot == key) return;
     note = fill();
     note.kind = kind;
@@ -108,10 +132,13 @@ struct Entry {
   }
 
   void write_reading(int descriptor, const struct stat& file) {
-    write_once(Kind::read, [&] { return launch::note_of_reading(descriptor, file, room); });
+    write_once(Kind::read, [&] {
+      return launch::note_of_reading(descriptor, file, room, is_worth_hashing(file.st_size));
+    });
   }
 
   void write_listing() {
+    if (slot_of(key_of(Kind::listed)) == key_of(Kind::listed)) return;
     const int folder = open_unwatched(path.data(), O_RDONLY | O_DIRECTORY);
     if (folder < 0) return;
     const std::size_t own_bytes = path_bytes;
@@ -161,6 +188,7 @@ bool open_file_notebook() {
   (folder + std::to_string(std::uniform_int_distribution<std::uint64_t>()(dice)))
       .copy(notebook->file.data(), PATH_MAX - 1);
   notebook->began_at = launch::nanoseconds_of(start.st_mtim);
+  notebook->earlier_faults = faults_of_children();
   return true;
 }
 
@@ -169,7 +197,10 @@ void note_opened_for_reading(int folder, const char* path, int descriptor) {
   if (fstat(descriptor, &file) != 0) return;
   if (S_ISDIR(file.st_mode)) with_entry(folder, path, [](Entry& entry) { entry.write_listing(); });
   if (!S_ISREG(file.st_mode) || !is_older_than_run(file) || is_code(descriptor)) return;
-  with_entry(folder, path, [&](Entry& entry) { entry.write_reading(descriptor, file); });
+  with_entry(folder, path, [&](Entry& entry) {
+    if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDWR) entry.write_once(Kind::writable);
+    entry.write_reading(descriptor, file);
+  });
 }
 
 void note_listing(const char* path, bool is_pattern) {
@@ -200,6 +231,12 @@ void note_loaded_library(const char* path) {
       entry.write_reading(library, file);
     close(library);
   });
+}
+
+void note_children() {
+  if (notebook == nullptr) return;
+  if (const long faults = faults_of_children(); faults != 0 && faults != notebook->earlier_faults)
+    with_entry(AT_FDCWD, "/", [](Entry& entry) { entry.write_once(Kind::had_child); });
 }
 
 void make_file_notes_last() {

@@ -15,8 +15,9 @@ void note_absence(int folder, const char* path);
 // Before the job writes, replaces or removes it.
 void note_coming_change(int folder, const char* path);
 
-// These two may be called in any job. The second must be before each checkpoint.
+// These may be called in any job. The last must be before each checkpoint.
 void note_loaded_library(const char* path);
+void note_children();
 void make_file_notes_last();
 
 }  // namespace troth::runtime

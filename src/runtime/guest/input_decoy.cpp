@@ -44,6 +44,14 @@ std::vector<int> readers_of_input() {
   return readers;
 }
 
+// As for a program that a task has started.
+bool is_anothers_decoy() {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(path_of(STDIN_FILENO), ignored)
+      .native()
+      .starts_with("/memfd:standard input");
+}
+
 // As a copy of a terminal's descriptor may be.
 bool may_be_for_printing(int descriptor) {
   const auto file = file_of(descriptor);
@@ -63,7 +71,7 @@ InputDecoy::InputDecoy() {
   std::erase_if(readers, may_be_for_printing);
   struct stat input {};
   checked(fstat(STDIN_FILENO, &input));
-  if (S_ISREG(input.st_mode)) {
+  if (S_ISREG(input.st_mode) && !is_anothers_decoy()) {
     copy_beginning();
   } else if (const dev_t null = makedev(memory_devices, 3); input.st_rdev != null) {
     stand_for_stream();

@@ -65,6 +65,7 @@ void LibraryCensus::dismiss_nodes() const {
 }
 
 OpenedLibraries LibraryCensus::of_this_process() const {
+  note_children();
   OpenedLibraries libraries;
   for (const LibraryRequest& request : library_requests()) libraries.add(request);
   for (const auto& [path, build] : libraries_opened_since()) {
