@@ -19,7 +19,7 @@ std::wstring without_case(const std::string& text) {
       ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);  // null before glibc 2.35 on some systems
   std::wstring letters = boost::locale::conv::utf_to_utf<wchar_t>(text);
   for (wchar_t& letter : letters) {
-    const auto code = static_cast<wint_t>(letter);
+    const wint_t code = std::char_traits<wchar_t>::to_int_type(letter);
     letter = static_cast<wchar_t>(unicode != nullptr ? ::towupper_l(code, unicode) : std::towupper(code));
   }
   return letters;
