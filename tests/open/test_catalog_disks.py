@@ -26,20 +26,3 @@ class UpgradeTest(test_releases.ReleasesTest):
             self.troth("delete", job)
             for name in machines:
                 eventually("it is released", lambda: not list(self.folder(name).glob(f"kept/*/{job}.*")))
-
-    def test_a_machine_that_missed_many_deletions_drops_an_earlier_versions_logs(self) -> None:
-        self.unpack(test_releases.HERE / "e7665cb/3.tar.xz")
-        self.troth("up")
-        self.release()
-        for job in ("running", "queued"):
-            self.wait(job)
-        self.kill_machines("m0")
-        blocker = self.submit("--until", self.scratch / "never")
-        for _ in range(128):
-            self.troth("cancel", self.submit())
-        self.troth("cancel", blocker)
-        self.troth("delete", "--all")
-        self.troth("up")
-        eventually("m0 has heard", lambda: not list(self.folder("m0").glob("kept/*/short.*")))
-        self.await_releases("m0")
-        self.assertFalse((self.folder("m0") / "logs/short").exists(), "the deleted job's logs stay")

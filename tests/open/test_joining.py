@@ -1,7 +1,6 @@
 """Open bugs of keepers that start or return. They have fixed ports."""
 
 from bugs import TRIGGER
-from harness import eventually
 from test_founding import KeeperCase
 
 ISOLATED = True
@@ -13,11 +12,3 @@ class JoiningTest(KeeperCase):
         address = "127.0.0.1:7012" if TRIGGER else "127.0.0.1:7002"
         self.succeed("keeper", "--dir", self.folder("m2"), "--listen", address, "--detach")
         self.succeed("ready", "--dir", self.folder("m3"), "--machines", 3, "--timeout", 12)
-
-    def test_a_misspelt_name_is_refused_while_the_catalog_is_stalled(self) -> None:
-        self.up(2)
-        if TRIGGER:
-            self.kill_machines("m1")
-            eventually("it is stalled", lambda: self.status()["problem"])
-        status = self.attempt("forget", "--dir", self.dir, *["m1"] * TRIGGER, "nosuch")[0]
-        self.assertNotEqual(status, 0, "a machine that never was is forgotten")

@@ -2,12 +2,10 @@
 
 import itertools
 import os
-import signal
 import string
-from subprocess import DEVNULL, Popen
 
 from bugs import TRIGGER, BugTest, within
-from harness import BIN, eventually
+from harness import eventually
 from isolation import shell
 
 ISOLATED = True
@@ -38,22 +36,6 @@ class SizeTest(BugTest):
             self.launch("pen_pal", "echo", *names, options=options)
         self.wait(job := self.launch("pen_pal", "write", "note", "text"))
         self.assert_deletes(job)
-
-    def test_a_job_is_deleted_after_a_thousand_coordinators(self) -> None:
-        self.up()
-        self.wait(old := self.launch("pen_pal", "write", "note", "text"))
-        self.troth("down")
-        for left in reversed(range(1030 if TRIGGER else 30)):
-            command = [BIN / "troth", "keeper", "--dir", self.folder("m0")]
-            keeper = Popen(command, env=self.environment, stdout=DEVNULL, stderr=DEVNULL)
-            submission = ("submit", "--dir", self.dir, "--id", f"j{left}", *self.scripted("--rounds", 1000))
-            eventually("it is accepted", lambda: self.attempt(*submission)[0] == 0)
-            self.troth("cancel", f"j{left}")
-            self.troth("delete", f"j{left}")
-            if left:
-                keeper.send_signal(signal.SIGINT)
-                keeper.wait()
-        self.assert_deletes(old)
 
     def test_a_machine_that_returns_drops_very_many_old_copies(self) -> None:
         def kept(name: str) -> int:

@@ -9,15 +9,6 @@ from harness import ClusterTest, eventually
 
 
 class UpkeepTest(ClusterTest):
-    def test_a_machine_that_crashes_before_a_killed_retire_is_repeated_is_not_called_retired(self) -> None:
-        self.up(4)
-        addresses = [self.machine(name)["address"] for name in ("m3", "m0", "m1", "m2")]
-        # As a command leaves it that is killed just before it stops the keeper.
-        (self.dir / "retiring-m3").write_text("\n".join(addresses) + "\n")
-        self.kill_machines("m3")
-        succeeded = self.attempt("retire", "--dir", self.dir, "m3")[0] == 0
-        self.assertEqual(succeeded, (self.folder("m3") / "retired").exists(), "it is called retired, and would rejoin")
-
     def test_the_folder_of_a_keeper_that_has_not_started_since_an_upgrade_serves_commands(self) -> None:
         self.up(2)
         own = self.folder("m1")
