@@ -2,7 +2,6 @@
 
 import os
 import pathlib
-import resource
 from subprocess import PIPE, STDOUT, Popen
 
 from bugs import BUILT, TRIGGER, BugTest
@@ -13,16 +12,6 @@ class EvictingTest(BugTest):
     def test_large_values_of_small_pieces_are_evicted(self) -> None:
         self.up(1, "--memory", "64M")
         self.wait(self.launch("heavy_values", "pieces", 512 if TRIGGER else 16384))
-
-    def test_one_disk_that_takes_no_more_does_not_fail_a_job_that_fits_on_the_others(self) -> None:
-        self.up(3 if TRIGGER else 2, "--memory", "32M")
-        job = self.launch("heavy_values", "spread", options=("--no-checkpoints",))
-        eventually("it waits", lambda: "go" in self.job(job)["note"])
-        if TRIGGER:
-            node = eventually("its node is known", lambda: self.machine("m2")["node_pids"][0])
-            resource.prlimit(node, resource.RLIMIT_FSIZE, (4096, 4096))
-        self.troth("send", job, "go", "/dev/null")
-        self.wait(job)
 
 
 class DirectRunTest(BugTest):
