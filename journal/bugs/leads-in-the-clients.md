@@ -14,5 +14,9 @@ Models testing the clients noted these without a script. Each was judged by read
 | A folder that cannot be synced is an error | Nothing in it could be called durable |
 | A child that has left its process group waits for ever on an input that was not sent | An end would be made up |
 | Checkpoints from before `--resume` are not taken over | They have no name, and were matched by a [watcher that gave wrong answers](../resuming-by-name.md). The old command is refused, so no work is repeated in silence. |
+| `--resume` with `--out` inside a `--shared-input` folder is refused | Its files are then new inputs, which the refusal names |
+| The StarPU benchmark's ranks have no authentication | MPICH's own sockets have none, so a key at the meeting point would protect nothing. No part of Troth listens there. |
 
-Two were mended by reading, with no test. `SLURM_CLUSTERS` no longer reaches `squeue` and `scancel`, where it could name another cluster's job. A full disk no longer passes for another task's claim to write the report.
+Two are open, and were not reproduced. Two calls of `troth run` in one step count themselves in `--disk`, so with different disks they take one meeting folder. And `run` does not notice SIGTERM within a backlog of emitted files.
+
+Three were mended by reading, with no test. `send` adds its upload's time to its patience. `SLURM_CLUSTERS` no longer reaches `squeue` and `scancel`, where it could name another cluster's job. A full disk no longer passes for another task's claim to write the report.
