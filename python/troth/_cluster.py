@@ -52,14 +52,15 @@ def settle_dropped() -> None:
             remove_or_leave(folder)
 
 
-def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int) -> None:
+def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int, unfetched: set[str]) -> None:
     if os.getpid() != pid:
         return
     if (in_use := link()) is not None:
         in_use.close()
     owner.close()  # which leaves only results and emitted files
     # A worker of `multiprocessing` runs nothing at its exit.
-    if in_use is not None or not threading.main_thread().is_alive() or multiprocessing.parent_process() is not None:
+    can_wait = in_use is None and threading.main_thread().is_alive() and multiprocessing.parent_process() is None
+    if not (unfetched and can_wait):
         return remove_or_leave(folder)
     dropped[folder] = pid
     _thread.start_new_thread(remove_after_unwinding, (folder,))  # `threading` has a lock, which a finaliser could meet
@@ -89,7 +90,7 @@ class Cluster:
         self._open(link, owner)
         if dir is None:
             # Jobs and results hold the link, and their files can be read after the cluster has stopped.
-            weakref.finalize(link, remove_cluster, weakref.ref(link), owner, folder, os.getpid())
+            weakref.finalize(link, remove_cluster, weakref.ref(link), owner, folder, os.getpid(), link.unfetched)
         else:
             atexit.register(self._close)
 

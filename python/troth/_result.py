@@ -39,6 +39,8 @@ class Result:
         self._job = job
         self._lock = threading.Lock()
         self._files: dict[str, Path] | None = None
+        if not report.get("result_files"):
+            link.unfetched.discard(job)
 
     def __str__(self) -> str:
         return self.text
@@ -50,6 +52,7 @@ class Result:
         """Writes the result's files to `folder`, and returns their paths by name. `Job.emitted` gives the others."""
         out = str(Path(folder).absolute())
         answer = self._link.call("result", job=self._job, out=out)
+        self._link.unfetched.discard(self._job)
         paths = [Path(os.fsdecode(bytes(path))) for path in answer]
         displaced = []
         for path in paths:
