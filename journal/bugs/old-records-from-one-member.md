@@ -8,4 +8,5 @@
 - **Wrong guess.** The first design asked the second member at the first one's revision. A member that has skipped a write is right about that revision, so the second reads its own latest.
 - **Cost.** One more round trip for each page, with keys only, and two if a write comes between.
 - **What failed.** A model testing the fix cut a coordinator from all holders but one. It could write, so it stayed, but it could no longer read. A machine that hears only one holder now has that one read for it.
+  With two members left, a listing that raced a new key waited until its deadline, since an answer for the shorter page was kept as a vote.
 - **Left.** A site's etcd is not checked. Its endpoints may be one member or a balancer, so there is no second word to ask for. Its integrity is the site's, as its backups are.

@@ -253,7 +253,11 @@ std::optional<EtcdStore::Page> EtcdStore::read_agreed_page(const std::string& fr
     json request = range_request(from, end, wanted, std::max(1, static_cast<int>(page->records.size())));
     request.front()["keys_only"] = true;
     if (wanted != 0) {
-      if (confirm(claims, page->source, request, &EtcdStore::stamps_in, deadline) == stamps) return page;
+      // One that differs may have been for a shorter page.
+      std::erase_if(claims, [&](const auto& claim) { return claim.second != stamps; });
+      const auto agreed = confirm(claims, page->source, request, &EtcdStore::stamps_in, deadline);
+      if (!agreed) break;
+      if (agreed == stamps) return page;
       continue;
     }
     // A member that has skipped a write is right about its own revision, so the second reads its latest too.

@@ -234,6 +234,20 @@ std::vector<std::string> other_losses(const Handover& plan, const Copy& copy,
   return losses;
 }
 
+std::string describe_lost_writes(const std::string& source, const std::vector<std::string>& empty_handed,
+                                 std::size_t quorum) {
+  std::string text = fmt::format(
+      "too many of the catalog's disks came back old or empty, so writes may be lost; restore them, or go "
+      "on from the copy on {} with `troth forget {}`",
+      source, fmt::join(empty_handed.empty() ? std::vector{source} : empty_handed, " "));
+  // A keeper does not forget itself, and to stop most holders first would split the cluster.
+  if (empty_handed.size() >= std::max<std::size_t>(quorum, 2)) {
+    text += fmt::format("; while their keepers run, stop only that of {0} and run `troth forget --force {0}`",
+                        empty_handed[empty_handed.front() == source ? 1 : 0]);
+  }
+  return text;
+}
+
 Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& peers) {
   mend_logs(sealed, peers);
   // The copy of a fork says nothing of what has happened on this side since they parted.
@@ -267,11 +281,7 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
   const bool stale = plan.old.revision > 0 && std::pair(copy.layout.era, copy.layout.revision) <
                                                   std::pair(plan.old.era, plan.old.revision);
   if ((stale || empty_handed.size() >= plan.old.quorum()) && !plan.overridden) {
-    throw std::runtime_error(fmt::format(
-        "too many of the catalog's disks came back old or empty, so writes may be lost; restore them, or go "
-        "on from the copy on {} with `troth forget {}`",
-        newest.offer.machine,
-        fmt::join(empty_handed.empty() ? std::vector{newest.offer.machine} : empty_handed, " ")));
+    throw std::runtime_error(describe_lost_writes(newest.offer.machine, empty_handed, plan.old.quorum()));
   }
   fetched.other_losses = other_losses(plan, copy, std::move(empty_handed));
   return fetched;

@@ -124,6 +124,15 @@ class WithAQuorum(ClusterTest):
             machine.start("resume")
         self.assertEqual(machines[0].keys(), {"job 0"})
 
+    def test_the_last_two_members_give_listings_while_keys_are_added(self) -> None:
+        writer, reader, lost = self.start_cluster(3)
+        lost.kill()
+        self.wait_for_holders("etcd", [writer, reader])
+        with ThreadPoolExecutor(1) as background:
+            writes = [background.submit(writer.put, f"job {number}") for number in range(100)]
+            while not writes[-1].done():
+                self.assertEqual(reader.list("job", 20)["status"], Status.OK)
+
     def test_a_new_machine_waits_for_the_only_one_that_it_knows(self) -> None:
         first, second, _ = self.start_cluster(3)
         first.send(signal.SIGSTOP)
@@ -403,6 +412,13 @@ class WithoutAQuorum(ClusterTest):
         for machine in machines:
             machine.start("resume")
         self.assert_stalled(machines[0], "troth forget m0 m1")
+
+    def test_a_write_that_a_crash_tore_in_every_log_needs_no_operator(self) -> None:
+        machines = self.stop_with_a_long_write_in_every_log()
+        self.spoil_write(machines, "job 1", lambda place: (place // 512 * 512 + 1024, bytes(512)))
+        for machine in machines:
+            machine.start("resume")
+        self.assertEqual(machines[0].keys() - {"job 1"}, {"job 0"})  # etcd's database may have the torn write
 
     def test_writes_that_one_database_hides_are_taken_from_the_others(self) -> None:
         machines = self.start_cluster(3)

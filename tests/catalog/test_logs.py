@@ -29,10 +29,10 @@ def cut_short(log: Path) -> None:
     os.truncate(log, start_of(log, b"job 1"))
 
 
-def zero_the_end(log: Path) -> None:
-    """So far back that a laggard's log is the longer."""
+def zero_the_end(log: Path, key: bytes = b"before") -> None:
+    """By default, so far back that a laggard's log is the longer."""
     size = log.stat().st_size
-    os.truncate(log, start_of(log, b"before"))
+    os.truncate(log, start_of(log, key))
     os.truncate(log, size)
 
 
@@ -97,6 +97,10 @@ class LostWrites(ClusterTest):
         self.restart(zero_the_end, stored=True)
         self.assertEqual(self.machines[0].keys(), JOBS)
 
+    def test_so_they_are_if_a_laggards_log_is_as_long(self) -> None:
+        self.restart(lambda log: zero_the_end(log, b"job 1"), stored=True)
+        self.assertEqual(self.machines[0].keys(), JOBS)
+
     def test_so_a_backup_opens_whose_logs_were_copied_before_its_databases(self) -> None:
         zero_the_end(log_of(self.machines[2]))
         self.restart(zero_the_end, third_lags=False, stored=True)
@@ -106,7 +110,7 @@ class LostWrites(ClusterTest):
         self.restart(zero_a_heading, third_lags=False)
         self.assertEqual(self.machines[0].keys(), JOBS)
 
-    def test_a_write_that_a_crash_tore_in_every_log_needs_no_operator(self) -> None:
+    def test_nor_does_a_torn_write_that_no_database_has(self) -> None:
         for machine in self.machines:
             log = log_of(machine)
             start, size = start_of(log, max(JOBS).encode()), log.stat().st_size

@@ -107,6 +107,21 @@ class HolderTest(RackLab):
         self.lose_rack_of("m0", signal.SIGKILL)
         self.assert_resumes(job)
 
+    def test_a_holder_that_leaves_is_replaced_from_its_own_rack(self) -> None:
+        def most_in_a_rack(numbers: list[int]) -> int:
+            return max(sum(number // 4 == rack for number in numbers) for rack in range(3))
+
+        def holders_without(name: str) -> list[int]:
+            holders = self.status().get("catalog", {}).get("holders", [])
+            return [int(each[1:]) for each in holders] if len(holders) == 5 and name not in holders else []
+
+        self.up(12, "--failure-domains", 3, "--memory", "256M")
+        self.await_holders(lambda numbers: most_in_a_rack(numbers) == 2)
+        for _ in range(2):  # by name, both places would go to the first rack
+            leaver = f"m{max(eventually('there are five', lambda: holders_without('')))}"
+            os.kill(self.machine(leaver)["keeper_pid"], signal.SIGTERM)
+            self.assertEqual(most_in_a_rack(eventually("it is replaced", lambda: holders_without(leaver))), 2)
+
     def test_with_no_labels_a_cluster_outlives_the_machines_that_came_first(self) -> None:
         self.up(5, "--memory", "256M")
         self.up(18, "--memory", "256M")
