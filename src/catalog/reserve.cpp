@@ -10,8 +10,8 @@
 namespace troth::catalog {
 namespace {
 
-constexpr off_t reserve_step = 16 << 10;
-constexpr off_t records_growth = 256 << 10;
+constexpr off_t reserve_step = 4 << 10;
+constexpr off_t records_growth = 32 << 10;
 constexpr off_t database_growth = 4 << 20;
 
 // In steps, since a request that does not fit may get nothing.
@@ -20,7 +20,7 @@ void fill_reserve(const std::filesystem::path& reserve, const std::filesystem::p
   const auto needed = static_cast<off_t>(std::filesystem::file_size(file));
   const auto held = static_cast<off_t>(std::filesystem::file_size(reserve));
   const off_t wanted = needed + records_growth;
-  if (held > 2 * wanted) std::filesystem::resize_file(reserve, wanted);
+  if (held > wanted + reserve_step) std::filesystem::resize_file(reserve, wanted);
   off_t bytes = std::max(needed, held + reserve_step);
   while (bytes <= wanted && ::posix_fallocate(room.descriptor(), 0, bytes) == 0) bytes += reserve_step;
 } catch (const std::system_error&) {
