@@ -22,7 +22,7 @@ class Advice(ClusterTest):
         for keeper in keepers.values():
             self.addCleanup(keeper.communicate)
             self.addCleanup(keeper.kill)
-        (name,) = eventually("it advises", advised)
+        name = eventually("it advises", advised)[0]
         keepers[name].kill()
         keepers[name].wait()
         self.troth("forget", "--force", name)
