@@ -10,7 +10,7 @@
 
 **Test.** tests/cluster/eviction/test_crowding_out.py.
 
-**Cost.** Such a job can idle for one task of each function.
+**Cost.** Such a job can idle for one task of each function, but for no more than about a minute.
 
 A large guess for the output was rejected: the waiting tasks would keep it after the truth was known, and run one at a time.
 

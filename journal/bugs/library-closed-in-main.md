@@ -6,7 +6,7 @@
 
 **Cause.** A node's identity had only the libraries that were open when the job began.
 
-**Fix.** Each `dlclose` before then notes what is loaded.
+**Fix.** Each `dlclose` before then notes what is loaded. A closed library counts by its bytes alone, since it may have had a temporary name.
 
 **Test.** tests/cluster/guests/test_early_plugin.py.
 

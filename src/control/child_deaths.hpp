@@ -33,7 +33,9 @@ struct ChildDeaths {
     latest.push_back(subject);
     if (std::ranges::count(latest, subject) < proving_repeats && in_a_row < proving_deaths_in_a_row)
       return false;
-    killing_kinds.push_back(static_cast<std::uint32_t>(std::stoul(subject.substr(mark.size()))));
+    const auto kind = static_cast<std::uint32_t>(std::stoul(subject.substr(mark.size())));
+    if (std::ranges::count(killing_kinds, kind) != 0) return false;
+    killing_kinds.push_back(kind);
     return true;
   }
 };

@@ -27,6 +27,8 @@ constexpr std::size_t least_room_each_worker = std::size_t{1} << 20;
 // program's.
 constexpr std::size_t worker_bytes = 256 << 10;
 constexpr std::uint32_t uncounted_workers = 4;
+// Of a standstill, which is about a minute. The first task may be long, or have been dropped.
+constexpr std::uint32_t steps_for_a_trial = 7;
 constexpr std::size_t backlog_step = 64 << 10;
 // More would keep no link busier.
 constexpr std::size_t most_backlog_bytes = std::size_t{256} << 20;
@@ -191,7 +193,12 @@ std::size_t Budget::level_for_held() {
 
 // Small values must not take all the room that appears from an earlier large one, unless tasks pile up.
 bool Budget::has_turn(const Task& task, Use use) const {
-  if (use == Use::trial) return domain_.kinds[task.spec.kind].has_ended.load(std::memory_order_relaxed);
+  if (use == Use::trial) {
+    const KindRecord& kind = domain_.kinds[task.spec.kind];
+    const bool is_foreseen = kind.output_bytes.load(std::memory_order_relaxed) >= notable_bytes;
+    return kind.has_ended.load(std::memory_order_relaxed) ||
+           yielded() >= (is_foreseen ? 1 : steps_for_a_trial);
+  }
   if (use != Use::trickle || trickle_floor_.load(std::memory_order_relaxed) > ceiling()) return true;
   return std::ranges::none_of(std::array{Use::produce, Use::ship}, [&](Use large) {
     const TaskHeap& held = held_.at(static_cast<std::size_t>(large));

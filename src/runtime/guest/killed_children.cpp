@@ -48,12 +48,18 @@ struct ChildWatch {
 
 ChildWatch* child_watch = nullptr;  // never destroyed, since exit handlers may wait too
 decltype(&kill) library_kill = nullptr;
+decltype(&killpg) library_killpg = nullptr;
 decltype(&system) library_system = nullptr;
 decltype(&pclose) library_pclose = nullptr;
 
 int noting_kill(pid_t process, int signal) noexcept {
   child_watch->note_signal(std::abs(process), signal);
   return library_kill(process, signal);
+}
+
+int noting_killpg(pid_t group, int signal) noexcept {
+  child_watch->note_signal(group, signal);
+  return library_killpg(group, signal);
 }
 
 int noting_system(const char* command) {
@@ -74,6 +80,7 @@ void watch_for_killed_children(int control_fd, std::vector<std::uint32_t> killin
   child_watch = new ChildWatch{control_fd, std::move(killing_kinds)};
   redirect_calls([](std::string_view name, void* function) -> void* {
     if (name == "kill") return in_place_of(library_kill, function, noting_kill);
+    if (name == "killpg") return in_place_of(library_killpg, function, noting_killpg);
     if (name == "system") return in_place_of(library_system, function, noting_system);
     return name == "pclose" ? in_place_of(library_pclose, function, noting_pclose) : nullptr;
   });

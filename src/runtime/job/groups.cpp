@@ -154,6 +154,22 @@ void Groups::end_patience(bool job_is_busy) {
   if (!has_given_up_) run_here(stages);
 }
 
+void Groups::run_unoffered() {
+  const auto has_inputs = [&](Task* task) {
+    const std::span<Waiter> inputs = task->waiters();
+    const auto has_come = [](const Waiter& input) {
+      return input.cell->is_set() || input.cell->value_bytes.load(relaxed) != 0;
+    };
+    for (const Waiter& input : inputs) {
+      if (input.cell->away && !has_come(input)) flow_.want(*input.cell, task->spec.priority);
+    }
+    return std::ranges::all_of(inputs, has_come);
+  };
+  for (const std::vector<Task*>& set : tied_sets(unoffered_tasks())) {
+    if (std::ranges::any_of(set, has_inputs)) run_here(set);
+  }
+}
+
 std::vector<Task*> Groups::unoffered_tasks() {
   take_in();
   std::vector<Task*> tasks(unoffered_.begin(), unoffered_.end());

@@ -30,7 +30,8 @@ class Groups {
   [[nodiscard]] bool has_offered() const { return last_serial_ != 0; }
   [[nodiscard]] bool any_out() const { return !out_.empty(); }
   [[nodiscard]] bool any_unoffered() const { return !has_given_up_ && !unoffered_.empty(); }
-  void run_unoffered() { run_here(unoffered_tasks()); }
+  // Runs here those that have their inputs, and all that are tied to them.
+  void run_unoffered();
   // Stages wait only so long for a busy job to be quiet.
   [[nodiscard]] Instant patient_until() const { return patient_until_; }
   void end_patience(bool job_is_busy);

@@ -1,4 +1,4 @@
-foreach(program IN ITEMS early_plugin tool_runner)
+foreach(program IN ITEMS early_plugin search_then_groups tool_runner)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE troth::troth ${CMAKE_DL_LIBS})
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -1,6 +1,7 @@
 // early_plugin FOLDER: main() takes a number from a plug-in, and closes it. That is FOLDER/2/libfit.so on the
 // machine m2, and FOLDER/1/libfit.so elsewhere. The result is what three machines took.
 #include <dlfcn.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <troth/troth.hpp>
@@ -24,8 +25,9 @@ troth::future<std::vector<int>> root(const std::vector<std::string>& /*arguments
 int main(int argc, char** argv) {
   const bool is_odd =
       std::filesystem::read_symlink("/proc/self/exe").string().find("/m2/") != std::string::npos;
-  void* const library =
-      dlopen((argv[1] + std::string(is_odd ? "/2" : "/1") + "/libfit.so").c_str(), RTLD_NOW);
+  const std::string own_name = argv[1] + ('/' + std::to_string(getpid()));
+  std::filesystem::copy(argv[1] + std::string(is_odd ? "/2" : "/1") + "/libfit.so", own_name);
+  void* const library = dlopen(own_name.c_str(), RTLD_NOW);
   taken = reinterpret_cast<int (*)()>(dlsym(library, "fit"))();
   dlclose(library);
   return troth::run<root>(argc, argv);

@@ -13,4 +13,5 @@ class EarlyPluginTest(ClusterTest):
                            input=f"int fit(void) {{ return {value}; }}", text=True, check=True)
         self.up(3)
         job = self.troth("submit", "--", BIN.parent / "tests/early_plugin", self.scratch).strip()
-        self.assertEqual(self.wait(job)["result"], "[1, 1, 1]")
+        report = self.wait(job)
+        self.assertEqual((report["result"], report["machines"]), ("[1, 1, 1]", 2))

@@ -18,3 +18,8 @@ class WaitsTest(ClusterTest):
             with self.subTest(case):
                 job = self.troth("submit", "--", BIN.parent / "tests/endless_trials", case, 1).strip()
                 self.assertEqual(self.wait(job)["result"], "200")
+
+    def test_groups_that_read_a_trials_outcome_stay_groups(self) -> None:
+        self.up(2)
+        report = self.wait(self.troth("submit", "--", BIN.parent / "tests/search_then_groups").strip())
+        self.assertEqual((report["result"], report["groups"]["done"]), ("32", 2))

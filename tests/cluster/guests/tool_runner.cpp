@@ -1,5 +1,5 @@
 // tool_runner WAY COUNT COMMAND: that many tasks each run the shell's command, and wait for it in that way.
-// The result is how many failed.
+// The result is how many failed. With a further word, two groups each do all that.
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -28,8 +28,14 @@ int fails(int /*index*/, const std::string& way, const std::string& command) {
 }
 int add(int left, int right) { return left + right; }
 
-troth::future<int> root(const std::vector<std::string>& words) {
+troth::future<int> run_all(const std::vector<std::string>& words) {
   return troth::parallel_reduce<fails, add>({0, std::stoi(words.at(1))}, words.at(0), words.at(2));
+}
+
+troth::future<int> root(const std::vector<std::string>& words) {
+  if (words.size() == 3) return run_all(words);
+  const troth::future<int> first = troth::spawn<run_all>({.team = troth::part(0, 2), .group = true}, words);
+  return troth::spawn<add>(first, troth::spawn<run_all>({.team = troth::part(1, 2), .group = true}, words));
 }
 
 }  // namespace
