@@ -14,7 +14,7 @@
 
 ## Between machines
 
-A drop still took a sweep for each change of machine. A task now has handles on the four outermost scopes around its own, so it learns of their drops at once. That costs up to four more handles in each such task.
+A drop still took a sweep for each change of machine. A task now has handles on the four outermost scopes around its own, so it learns of their drops at once. That costs up to four more handles in each such task of a job on several machines, and a recursion of tiny droppable tasks takes about three times as long.
 The test is `StepsThatChangeMachinesDoNotOutrunTheDrop`.
 
 **Left.** An endless chain can still outrun the drop of a scope that lies inside four others. To carry them all would take quadratic time.

@@ -10,6 +10,7 @@
 
 **Test.** `hidden_mutable`, in tests/programs/whole.
 
-**Cost.** The answer comes only at run time. So a struct with such a buffer is decoded for each reader, and a loop over one has fixed tasks, until the class is `shareable`. The elements are still not copied.
+**Cost.** In a program that has such a class, a struct with a buffer of any `as_bytes` class is decoded for each reader, and a loop over one has fixed tasks.
+At first that held in every program, and a model testing it timed a loop at 70 times as long.
 
 Asking in a constant expression failed: GCC 12 lets a mutable member be copied there, and Clang needs a literal type.

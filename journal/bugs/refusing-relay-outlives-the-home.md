@@ -4,7 +4,7 @@
 
 **Cause**, from a trace of the promise's messages. A relay had no room, and sent its child on to the home. So the child released there too, and the home was freed. The relay's unused window still held its proxy, which has no weight.
 
-**Why that is harmless,** by a model's reading of the code. No model checker was run on it.
+**Why that is harmless.** The SPIN model of a relay has this refusal, and no order of its steps reads a freed home, gives a wrong value or leaks. A planted fault, in which closing reads the home, shows that the model reaches the state.
 
 - No reader is attached. Every handle that a task or a value holds has weight, and the home is freed only when all weight is back.
 - Nothing can attach. Only a task that waits, or a child that opens the window, makes a proxy attach, and each has a handle.

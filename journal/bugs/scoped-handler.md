@@ -10,6 +10,6 @@
 
 **Test.** `test_so_does_one_that_puts_the_old_handler_back`, in tests/cluster/signalled.
 
-**Cost.** None was seen. A wholly static program's calls still go unseen.
+**Cost.** A wholly static program's calls go unseen, so its nodes die whenever their keeper has notice.
 
 At first every node crashed: the pointer to the real `sigaction` was initialised by the loader, and so was redirected too.

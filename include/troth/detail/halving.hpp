@@ -88,7 +88,8 @@ struct [[gnu::visibility("hidden")]] Halving {
     // Which calls share a task must then follow from the range and the arguments alone. That also decides how
     // often a result is encoded.
     const bool has_fixed_tasks =
-        holds<AnyInexact, Total> || ((JoinsCalls<Shared> || ...) && !Work::only_reads());
+        holds<AnyInexact, Total> ||
+        (((JoinsCalls<Shared> || may_hide_mutable<Shared>()) || ...) && !Work::only_reads());
     LoopPart all{begin, begin + count, grain > 0 && !has_fixed_tasks ? grain : 1 + count / usual_tasks,
                  1 + count / least_strides, plan_loop()};
     // The names of what a call spawns follow from its task's.

@@ -27,7 +27,7 @@ struct AnyChangeable {
     } else if constexpr (Declared<T>) {
       return !DeclaredShareable<T>;
     } else if constexpr (is_a<T, buffer>) {
-      return MaybeMutableElement<typename T::value_type>;
+      return MutableElement<typename T::value_type>;
     } else {
       return is_a<T, any>;
     }
@@ -35,6 +35,20 @@ struct AnyChangeable {
   template <class T>
   static constexpr bool passes = test<T>();
 };
+
+struct AnyUnseenElements {
+  template <class T>
+  static constexpr bool passes = requires {
+    requires is_a<T, buffer>;
+    requires UnseenElement<typename T::value_type>;
+  };
+};
+
+// As AnyChangeable, for what is known only at run time.
+template <class T>
+bool may_hide_mutable() {
+  return holds<AnyUnseenElements, T> && any_element_hides_mutable;
+}
 
 // Encoding or decoding it may run the program's hooks or comparisons.
 template <class T>
@@ -90,6 +104,7 @@ concept LedByAny = !std::is_void_v<decltype(leading_any<T>())>;
 // About what a decoded copy of the value takes, or 0 if it is not worth sharing.
 template <class T, bool AsksAny = LedByAny<T>>
 std::size_t shared_bytes(Parcel& value) {
+  if (may_hide_mutable<T>()) return 0;
   if constexpr (AsksAny) {
     return decltype(leading_any<T>())::type::shared_bytes(value);
   } else {

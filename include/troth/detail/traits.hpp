@@ -198,19 +198,22 @@ consteval bool is_dense() {
   return false;
 }
 
-template <class T, bool MayBeMutable = true>
+// Of a plain type's members. Those of a class that is declared as bytes are `unseen`.
+enum class Mutability : std::uint8_t { constant, unseen, any };
+
+template <class T, Mutability Allowed = Mutability::any>
 consteval bool is_plain();
 
-template <bool MayBeMutable, class... Types>
+template <Mutability Allowed, class... Types>
 consteval bool are_plain(TypeList<Types...>) {
-  return (is_plain<Types, MayBeMutable>() && ...);
+  return (is_plain<Types, Allowed>() && ...);
 }
 
 // A plain type's bytes, padding and all, can be shown to mean the same on every node.
-template <class T, bool MayBeMutable>
+template <class T, Mutability Allowed>
 consteval bool is_plain() {
   if constexpr (std::is_array_v<T> || std::is_const_v<T>) {
-    return is_plain<std::remove_const_t<std::remove_extent_t<T>>, MayBeMutable>();
+    return is_plain<std::remove_const_t<std::remove_extent_t<T>>, Allowed>();
   } else if constexpr (std::is_reference_v<T> || !std::is_trivially_copyable_v<T>) {
     return false;
   } else if constexpr (check_hook<T>(); Saved<T>) {
@@ -218,29 +221,30 @@ consteval bool is_plain() {
   } else if constexpr (Scalar<T>) {
     return true;
   } else if constexpr (AsBytes<T>) {
-    return MayBeMutable || DeclaredShareable<T>;
+    return Allowed != Mutability::constant || DeclaredShareable<T>;
   } else if constexpr (is_array<T> || is_a<T, std::optional>) {
-    return is_plain<typename T::value_type, MayBeMutable>();
+    return is_plain<typename T::value_type, Allowed>();
   } else if constexpr (is_a<T, std::variant> || Tuple<T>) {
-    return detail::are_plain<MayBeMutable>(parts_of<T>());
+    return detail::are_plain<Allowed>(parts_of<T>());
   } else if constexpr (!Struct<T>) {
     return !std::is_class_v<T> && !std::is_union_v<T> && !std::is_pointer_v<T> &&
            !std::is_member_pointer_v<T>;
   } else if constexpr (obstacle_in<T>() == Obstacle::none) {
-    return (MayBeMutable || !DescriptionOf<T>::has_mutable) &&
-           detail::are_plain<MayBeMutable>(typename DescriptionOf<T>::Types{});
+    return (Allowed == Mutability::any || !DescriptionOf<T>::has_mutable) &&
+           detail::are_plain<Allowed>(typename DescriptionOf<T>::Types{});
   } else if constexpr (obstacle_in<T>() == Obstacle::array) {
     constexpr std::size_t count = braces_count<T>();
-    return count != 0 && (MayBeMutable || !DescriptionOf<T, count>::has_mutable) &&
-           detail::are_plain<MayBeMutable>(typename DescriptionOf<T, count>::Types{});
+    return count != 0 && (Allowed == Mutability::any || !DescriptionOf<T, count>::has_mutable) &&
+           detail::are_plain<Allowed>(typename DescriptionOf<T, count>::Types{});
   } else {
     return false;
   }
 }
 
-// It has a mutable member, or members that cannot be seen.
 template <class T>
-concept MaybeMutableElement = !is_plain<T, false>();
+concept MutableElement = !is_plain<T, Mutability::unseen>();
+template <class T>
+concept UnseenElement = !MutableElement<T> && !is_plain<T, Mutability::constant>();
 
 template <class T>
 union Specimen {
@@ -254,15 +258,26 @@ template <class T>
 
 bool is_read_only(const void* constant) noexcept;
 
-// Whether its readers could change it, so that no two buffers of it may share their memory. The compiler sees
-// private members too, and puts a constant in read-only memory only if none is mutable.
+// The compiler sees private members too, and puts a constant in read-only memory only if none is mutable.
+template <class T>
+bool hides_mutable_member() noexcept {
+  static const bool hides = !is_read_only(&constant_specimen<T>);
+  return hides;
+}
+
+// Whether the elements of any of the program's buffers do. It is settled as the program's code is loaded.
+extern bool any_element_hides_mutable;
+template <class T>
+[[gnu::visibility("hidden")]] inline const bool is_counted = any_element_hides_mutable |=
+    hides_mutable_member<T>();
+
+// Whether its readers could change it, so that no two buffers of it may share their memory.
 template <class T>
 bool is_mutable_element() {
-  if constexpr (MaybeMutableElement<T>) {
-    static const bool is_mutable = !is_read_only(&constant_specimen<T>);
-    return is_mutable;
+  if constexpr (UnseenElement<T>) {
+    return is_counted<T> && hides_mutable_member<T>();
   } else {
-    return false;
+    return MutableElement<T>;
   }
 }
 

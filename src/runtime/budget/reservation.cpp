@@ -164,8 +164,15 @@ bool Reservation::may_try(Task& task) {
     return true;
   const std::size_t limit = domain_.budget.limit();
   if (domain_.budget.firm() + domain_.store.cold_bytes.load(relaxed) <= limit / 4 * 3) return true;
-  const std::size_t bytes = task.input_bytes();
-  const std::size_t others = domain_.kinds[task.spec.kind].trial_bytes.fetch_add(bytes);
+  KindRecord& kind = domain_.kinds[task.spec.kind];
+  std::size_t bytes = task.arguments->total_bytes;
+  for (std::size_t index = 0; const Waiter& input : task.waiters()) {
+    const void* first = nullptr;
+    kind.trial_inputs.at(index++ % kind.trial_inputs.size()).compare_exchange_strong(first, input.cell);
+    if (first != input.cell) bytes += input.cell->value_bytes.load(relaxed);
+  }
+  if (bytes * domain_.scheduler.workers() <= limit / 8) return true;
+  const std::size_t others = kind.trial_bytes.fetch_add(bytes);
   return others == 0 || others + bytes <= limit / 8 || request(task, {Use::trial, 0});
 }
 

@@ -109,7 +109,8 @@ struct KindRecord {
   std::atomic<bool> ships_arguments{false};
   std::atomic<bool> asks{false};       // it has made an allocation that was large enough to ask the budget
   std::atomic<bool> has_ended{false};  // one of them has, or its first segment
-  std::atomic<std::uint64_t> trial_bytes{0};  // the inputs of those that began before then
+  std::atomic<std::uint64_t> trial_bytes{0};               // the inputs of those that began before then
+  std::array<std::atomic<const void*>, 4> trial_inputs{};  // the first of those, which others may share
   std::atomic<std::uint16_t> owed_logs{0};    // so many more are logged, since one has held up a cut
   std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};

@@ -115,6 +115,10 @@ pid_t wait3_for_any(int* status, int options, rusage* usage) { return wait_for(-
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes) {
   if (nodes.size() < 2) return;
   all_nodes = new std::vector(nodes);
+  see_all_waits();
+}
+
+void see_all_waits() {
   redirect_calls([](std::string_view name, void* /*function*/) {
     if (name == "wait") return reinterpret_cast<void*>(wait_for_any);
     if (name == "wait3") return reinterpret_cast<void*>(wait3_for_any);

@@ -18,6 +18,9 @@ namespace troth::runtime {
 // `nodes` has this process first. Requires: no other thread runs yet.
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes);
 
+// Libraries' calls of wait(), wait3() and wait4() then go to the three below.
+void see_all_waits();
+
 // As wait(), wait3() and wait4().
 pid_t wait_for_any(int* status);
 pid_t wait3_for_any(int* status, int options, rusage* usage);

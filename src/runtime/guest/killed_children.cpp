@@ -17,6 +17,9 @@
 namespace troth::runtime {
 namespace {
 
+// Since its last wait. pclose() does not say which child it has waited for.
+constinit thread_local bool thread_has_signalled = false;
+
 struct ChildWatch {
   int control_fd = -1;
   std::vector<std::uint32_t> killing_kinds;
@@ -38,7 +41,9 @@ struct ChildWatch {
   }
 
   void note_signal(pid_t process, int signal) {
-    if (signal == SIGKILL || signal == SIGTERM) signalled.at(signals++ % signalled.size()) = process;
+    if (signal != SIGKILL && signal != SIGTERM) return;
+    signalled.at(signals++ % signalled.size()) = process;
+    thread_has_signalled = true;
   }
   [[nodiscard]] bool has_signalled(pid_t child) const {
     return child != 0 &&
@@ -87,7 +92,9 @@ void watch_for_killed_children(int control_fd, std::vector<std::uint32_t> killin
 }
 
 void note_childs_end(pid_t child, int status) {
-  if (child_watch == nullptr || status <= 0 || !(WIFSIGNALED(status) || WIFEXITED(status))) return;
+  if (child_watch == nullptr) return;
+  const bool is_own_doing = std::exchange(thread_has_signalled, false) && child == 0;
+  if (status <= 0 || !(WIFSIGNALED(status) || WIFEXITED(status))) return;
   const int before = errno;
   const Task* const task = task_behind_thread();
   // A shell adds 128 to the signal that ended its command.
@@ -95,7 +102,7 @@ void note_childs_end(pid_t child, int status) {
   const bool for_memory = is_node_process() && child_watch->kills_for_memory() > child_watch->kills_at_start;
   errno = before;
   const std::uint32_t kind = task != nullptr ? task->spec.kind : forward_kind;
-  const bool was_killed = (signal == SIGKILL || signal == SIGTERM) && is_node_process() &&
+  const bool was_killed = (signal == SIGKILL || signal == SIGTERM) && is_node_process() && !is_own_doing &&
                           !child_watch->has_signalled(child) &&
                           std::ranges::count(child_watch->killing_kinds, kind) == 0;
   if (!was_killed && !for_memory) return;

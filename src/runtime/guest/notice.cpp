@@ -114,6 +114,7 @@ void leave_notice_to_keeper(bool has_open_link) {
   });
   // A program that is wholly static makes its calls unseen.
   has_link.store(has_open_link || library_connect == nullptr);
+  was_ignored.store(library_sigaction == nullptr);
   if (library_sigaction == nullptr) library_sigaction = sigaction;
   struct sigaction action {};
   library_sigaction(SIGTERM, nullptr, &action);

@@ -59,7 +59,8 @@ void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch
 }
 
 Parcel& with_scopes(ThreadContext& context, Parcel& arguments, std::span<const Handle> outer, Cell* own) {
-  if (own != nullptr) outer = outer.first(std::min(outer.size(), most_outer_scopes));
+  if (own != nullptr)
+    outer = outer.first(context.domain().alone() ? 0 : std::min(outer.size(), most_outer_scopes));
   std::size_t buffer_bytes = 0;
   for (const Slice& slice : arguments.buffers()) buffer_bytes += slice.size;
   Parcel& longer = *context.new_bare_parcel({arguments.handle_count + outer.size() + (own != nullptr ? 1 : 0),

@@ -16,9 +16,10 @@ class KilledChildrenTest(ClusterTest):
         return report["result"], report["attempts"]
 
     def test_its_task_runs_again_however_it_waits(self) -> None:
-        self.troth("up", "--nodes", 2, "--workers", 1)
+        self.troth("up", "--nodes", 1, "--workers", 1)
         for way, number, then in (("system", signal.SIGKILL, ""), ("pclose", signal.SIGTERM, "; exit $?"),
-                                  ("waitpid", signal.SIGTERM, ""), ("waitid", signal.SIGKILL, "; exit $?")):
+                                  ("waitpid", signal.SIGTERM, ""), ("waitid", signal.SIGKILL, "; exit $?"),
+                                  ("wait", signal.SIGKILL, "")):
             with self.subTest(way):
                 (mark := self.scratch / way).touch()
                 tool = f"sh -c 'test -s {mark} && exit; echo $$ >{mark}; exec sleep 1000'"
@@ -28,7 +29,8 @@ class KilledChildrenTest(ClusterTest):
 
     def test_a_program_may_kill_its_own(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 1)
-        self.assertEqual(self.outcome(self.begin("kill", 20, "exec sleep 1000")), ("20", 1))
+        for way in ("kill", "kill-pclose"):
+            self.assertEqual(self.outcome(self.begin(way, 20, "exec sleep 1000")), ("20", 1))
 
     def test_one_that_is_killed_in_every_run_is_the_programs_affair(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 1)

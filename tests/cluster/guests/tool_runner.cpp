@@ -1,5 +1,6 @@
 // tool_runner WAY COUNT COMMAND: that many tasks each run the shell's command, and wait for it in that way.
 // The result is how many failed. With a further word, two groups each do all that.
+#include <dlfcn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,12 +13,21 @@ namespace {
 int status_of(const std::string& way, const std::string& command) {
   if (way == "system") return std::system(command.c_str());
   if (way == "pclose") return pclose(popen(command.c_str(), "r"));
+  if (way == "kill-pclose") {
+    FILE* const tool = popen(("echo $$; " + command).c_str(), "r");
+    std::array<char, 32> line{};
+    kill(std::stoi(std::fgets(line.data(), line.size(), tool)), SIGKILL);
+    return pclose(tool);
+  }
   const pid_t child = fork();
   if (child == 0) _exit(execl("/bin/sh", "sh", "-c", command.c_str(), nullptr));
   if (way == "kill") kill(child, SIGKILL);
   siginfo_t ending{};
   if (way == "waitid" && waitid(P_PID, child, &ending, WEXITED) == 0) return ending.si_status;
   int status = 0;
+  // As a shared library would find it.
+  if (way == "wait")
+    return reinterpret_cast<pid_t (*)(int*)>(dlsym(RTLD_DEFAULT, "wait"))(&status) > 0 ? status : -1;
   waitpid(child, &status, 0);
   return status;
 }

@@ -19,6 +19,7 @@ set_tests_properties(forked_snapshot_with_small_files PROPERTIES ENVIRONMENT "TR
                                                                TIMEOUT 120 PASS_REGULAR_EXPRESSION "^1111111\n$")
 whole_test(hidden_mutable "000000 shared")
 whole_test(large_hook "same 64")
+whole_test(private_elements few)
 whole_test(large_struct 168)
 # This leaves the most copies on the stack.
 target_compile_options(large_struct PRIVATE -O0)

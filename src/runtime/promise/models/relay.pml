@@ -15,9 +15,11 @@
 #define FAULT_RELEASE_SKIPS_RELAY 7   /* a child that attached by the tree releases straight to the home */
 #define FAULT_OPENER_UNGUARDED 8      /* the completion that waits on the proxy has no reference of its own */
 #define FAULT_LENT_KEPT 9             /* closing does not settle `lent` */
+#define FAULT_CLOSING_READS_HOME 10   /* a refusing window's proxy may have outlived its home */
 
 #define P 1
 #define Q 2
+#define REFUSED 3 /* in place of a value */
 #define CHILDREN 3
 #define flag(n) (1 << (n))
 #define LOCAL 3 /* the relay's own task, as a share and as a waiter */
@@ -40,7 +42,7 @@ byte key, users, state, value, readers, lent;
 
 /* In flight, and completions. */
 byte opened, zeros, window_woken, answer[CHILDREN], leaving, release_up[3];
-bit local_woken;
+bit local_woken, refuses;
 
 /* For the checks. */
 byte served[3], taken, done;
@@ -52,7 +54,7 @@ inline read_at_home(p) { d_step { is_set[p] -> assert(!freed(p)) } }
 
 proctype Child(byte c, p) {
   byte u, k;
-  bit counted;
+  bit counted, refused;
   if
   :: fault == FAULT_KEY_BEFORE_USERS ->
      d_step { k = key; key = (key == 0 -> p : key) };
@@ -77,11 +79,16 @@ proctype Child(byte c, p) {
      :: state == SET -> d_step { assert(value == p); answer[c] = value }
      fi;
      /* The bytes are not copied, so they must last until they have landed. */
-     d_step {
-       answer[c] != 0 -> assert(answer[c] == p && value == p); /* G1 */
-       answer[c] = 0; served[p] = served[p] | flag(c)
-     };
-     d_step { taken = taken ^ flag(c); leaving++; counted = 1 }
+     if
+     :: d_step {
+          answer[c] != 0 && answer[c] != REFUSED -> assert(answer[c] == p && value == p); /* G1 */
+          answer[c] = 0; served[p] = served[p] | flag(c)
+        };
+        d_step { taken = taken ^ flag(c); leaving++; counted = 1 }
+     :: d_step { answer[c] == REFUSED -> answer[c] = 0; taken = taken ^ flag(c); refused = 1 };
+        leave(1);
+        read_at_home(p)
+     fi
   fi;
 
   /* The release: a delivery to the relay, and its completion. */
@@ -89,10 +96,10 @@ proctype Child(byte c, p) {
     served[p] = served[p] & ~flag(c);
     if
     :: fault == FAULT_RELEASE_TURNED_AWAY && ((users & CLOSING) || (key != 0 && key != p))
-    :: fault == FAULT_RELEASE_SKIPS_RELAY -> home_weight[p] = home_weight[p] ^ flag(c); children[p] = children[p] - counted
+    :: fault == FAULT_RELEASE_SKIPS_RELAY || refused -> home_weight[p] = home_weight[p] ^ flag(c); children[p] = children[p] - counted
     :: else -> weight[p] = weight[p] ^ flag(c); children[p] = children[p] - counted
     fi;
-    counted = 0; done++
+    counted = 0; refused = 0; done++
   }
 }
 
@@ -130,7 +137,7 @@ proctype Publish() {
   byte list, c;
 end:
   do
-  :: d_step { window_woken -> assert(key == window_woken); value = window_woken; window_woken = 0 };
+  :: d_step { window_woken -> assert(key == window_woken); value = (refuses -> REFUSED : window_woken); window_woken = 0; refuses = 0 };
      d_step { list = state; state = SET };
      d_step {
        for (c : 0 .. CHILDREN - 1) { answer[c] = (list & flag(c) -> value : answer[c]) };
@@ -144,12 +151,19 @@ proctype Upward(byte p) {
 end:
   do
   :: attached[p] -> read_at_home(p);
-     d_step {
-       window_woken = (proxy_state[p] & WINDOW -> p : window_woken);
-       local_woken = local_woken || (proxy_state[p] & flag(LOCAL));
-       proxy_state[p] = SET; attached[p] = 0
-     };
-     d_step { assert(!freed(p)); references[p]-- } /* G3: the last piece */
+     if
+     :: d_step {
+          window_woken = (proxy_state[p] & WINDOW -> p : window_woken);
+          local_woken = local_woken || (proxy_state[p] & flag(LOCAL));
+          proxy_state[p] = SET; attached[p] = 0
+        };
+        d_step { assert(!freed(p)); references[p]-- } /* G3: the last piece */
+     /* It has no room, and sends its children on to the home. */
+     :: d_step {
+          p == P && proxy_state[p] == WINDOW ->
+          window_woken = p; refuses = 1; proxy_state[p] = 0; attached[p] = 0; references[p]--
+        }
+     fi
   od
 }
 
@@ -168,7 +182,7 @@ end:
         d_step { assert(state == SET); state = 0 };
         value = 0;
         key = 0;
-        d_step { references[p]--; p = 0 }
+        d_step { assert(fault != FAULT_CLOSING_READS_HOME || !freed(p)); references[p]--; p = 0 }
      :: else
      fi;
      users = (fault == FAULT_CLOSING_STORES_ZERO -> 0 : users - CLOSING)
