@@ -13,7 +13,7 @@ set_tests_properties(largest_simulation PROPERTIES TIMEOUT 600)
 add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*:Carried*:Subscribed*-*FewPackets*:*AWakerThat*)
 set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TEST_PLAIN_VERBS=1)
 
-target_sources(sim_test PRIVATE due_test.cpp second_run_test.cpp)
+target_sources(sim_test PRIVATE due_test.cpp rest_test.cpp second_run_test.cpp)
 
 # AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.
 if(NOT TROTH_SANITIZE MATCHES thread)
