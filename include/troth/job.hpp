@@ -12,7 +12,8 @@ namespace troth {
 struct file {
   std::string name;
   buffer<char> bytes;
-  // These follow `bytes`. They stay where they were made until they are written, so a file may have any size.
+  // These follow `bytes`. They stay where they were made until they are written, so a file need not fit in
+  // memory.
   std::vector<future<buffer<char>>> pieces{};
 };
 

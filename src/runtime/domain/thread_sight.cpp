@@ -123,7 +123,8 @@ bool was_woken_by_data(const ThreadSight& before, const ThreadSight& after,
   constexpr std::uint64_t most_timeouts = 16;
   constexpr double slack = 1.1;
   const std::uint64_t wakeups = after.sleeps - before.sleeps;
-  const double if_timeouts = (static_cast<double>(wakeups) - 1) * after.limit_seconds;
+  const double if_timeouts = static_cast<double>(wakeups) * after.limit_seconds -
+                             std::min(before.quiet_seconds, after.limit_seconds);
   if (after.limit_seconds != 0 && if_timeouts <= slack * between.count()) return false;
   return after.wait == polling ? wakeups > most_timeouts
                                : wakeups != 0 && after.wait == other && before.wait == other;

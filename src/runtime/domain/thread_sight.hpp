@@ -29,6 +29,7 @@ struct ThreadSight {
   bool is_runtimes = false;
   double cpu_seconds = 0;
   double limit_seconds = 0;  // after which a wait for descriptors ends by itself, if that is known
+  double quiet_seconds = 0;  // the most since it last woke; for whoever looks again and again
   std::uint64_t sleeps = 0;
   std::uint64_t traffic = 0;  // bytes that it has read and written, and pages that were read for it
 };

@@ -90,6 +90,8 @@ TaskWatch::Life TaskWatch::life_of_thread(int id, const ThreadSight& sight) {
   if (earlier == earlier_sights_.end()) return Life::computes;
   const ThreadSight& before = earlier->second;
   const bool has_slept = sight.sleeps != before.sleeps;
+  sights_[id].quiet_seconds =
+      std::chrono::duration<double>(elapsed_).count() + (has_slept ? 0 : before.quiet_seconds);
   const bool is_short_of_a_core = sight.wait == ThreadSight::Wait::none && !has_slept;
   const std::chrono::duration<double> used(sight.cpu_seconds - before.cpu_seconds);
   if (is_short_of_a_core || used >= computing_share * passed_) return Life::computes;

@@ -15,8 +15,11 @@ class KilledChildrenTest(ClusterTest):
         report = self.wait(job)
         return report["result"], report["attempts"]
 
-    def test_its_task_runs_again_however_it_waits(self) -> None:
-        self.troth("up", "--nodes", 1, "--workers", 1)
+    def test_its_task_runs_again_beside_other_nodes(self) -> None:
+        self.test_its_task_runs_again_however_it_waits(nodes=2)
+
+    def test_its_task_runs_again_however_it_waits(self, nodes: int = 1) -> None:
+        self.troth("up", "--nodes", nodes, "--workers", 1)
         for way, number, then in (("system", signal.SIGKILL, ""), ("pclose", signal.SIGTERM, "; exit $?"),
                                   ("waitpid", signal.SIGTERM, ""), ("waitid", signal.SIGKILL, "; exit $?"),
                                   ("wait", signal.SIGKILL, "")):

@@ -36,7 +36,8 @@ class Waiter : public testing::Test {
 
   bool seems_to_get_data(bool feeds) {
     const auto began = std::chrono::steady_clock::now();
-    const ThreadSight before = when_asleep(0);
+    ThreadSight before = when_asleep(0);
+    before.quiet_seconds = before.limit_seconds;
     const ThreadSight after = when_asleep(before.sleeps + 30, feeds);
     return was_woken_by_data(before, after, std::chrono::steady_clock::now() - began);
   }
@@ -67,6 +68,18 @@ TEST_F(Waiter, NorAreReadsThatTimeOut) {
 TEST_F(Waiter, ReadsThatEndSoonerAre) {
   repeat_in_child([](int socket) { receive(socket, {600, 0}); });
   EXPECT_TRUE(seems_to_get_data(true));
+}
+
+TEST(LongLimit, OneWakeupIsDataUnlessTheLimitCouldHavePassed) {
+  using namespace std::chrono_literals;
+  const auto sight = [](double quiet_seconds, std::uint64_t sleeps) {
+    return ThreadSight{.wait = ThreadSight::Wait::other,
+                       .limit_seconds = 30,
+                       .quiet_seconds = quiet_seconds,
+                       .sleeps = sleeps};
+  };
+  EXPECT_TRUE(was_woken_by_data(sight(2, 0), sight(0, 1), 1s));
+  EXPECT_FALSE(was_woken_by_data(sight(29.5, 0), sight(0, 1), 1s));
 }
 
 TEST_F(Waiter, AStoppedProcessIsNotShortOfACore) {
