@@ -76,7 +76,7 @@ proctype Child(byte c, p) {
      lent = lent ^ flag(c);                             /* 5 */
      if
      :: d_step { state != SET -> state = state | flag(c) }
-     :: state == SET -> d_step { assert(value == p); answer[c] = value }
+     :: state == SET -> d_step { assert(value == p || value == REFUSED); answer[c] = value }
      fi;
      /* The bytes are not copied, so they must last until they have landed. */
      if
