@@ -19,7 +19,6 @@
 #include <mutex>
 #include <set>
 
-#include "base/affinity.hpp"
 #include "base/environment.hpp"
 #include "launch/launch.hpp"
 #include "runtime/guest/library_requests.hpp"
@@ -33,10 +32,6 @@ extern "C" {
 [[gnu::weak]] void MKL_Set_Num_Threads(int count);
 [[gnu::weak]] void bli_thread_set_num_threads(std::int64_t count);
 [[gnu::weak]] void omp_set_num_threads(int count);
-[[gnu::weak]] int omp_get_num_places();
-[[gnu::weak]] int omp_get_place_num();
-[[gnu::weak]] int omp_get_place_num_procs(int place);
-[[gnu::weak]] void omp_get_place_proc_ids(int place, int* cpus);
 [[gnu::weak]] int openblas_get_num_threads();  // no more than it has cores, whatever it was asked
 [[gnu::weak]] const char* openblas_get_corename();
 // A library with integers of 32 bits reads the low half of each of these.
@@ -267,20 +262,6 @@ bool is_watched_library(const std::filesystem::path& path) {
 
 void limit_openmp_threads() {
   if (openmp_is_limited && omp_set_num_threads != nullptr) omp_set_num_threads(1);
-}
-
-void undo_openmp_pinning() {
-  const auto is_set = [](std::string_view name) { return variable(name) != nullptr; };
-  if (omp_get_place_num == nullptr || std::ranges::none_of(pinning_variables, is_set)) return;
-  // OpenMP pins each thread once, and this question is enough.
-  if (omp_get_place_num() < 0) return;
-  AffinityMask given;
-  for (int place = 0; place < omp_get_num_places(); ++place) {
-    std::vector<int> cpus(omp_get_place_num_procs(place));
-    omp_get_place_proc_ids(place, cpus.data());
-    for (const int cpu : cpus) given.add(cpu);
-  }
-  (void)given.apply();
 }
 
 std::vector<std::uintptr_t> library_addresses() {

@@ -14,8 +14,6 @@ namespace troth::runtime {
 // OpenMP counts threads for each caller, so every thread that runs tasks calls this first. The other
 // libraries are limited before main().
 void limit_openmp_threads();
-// Lets this thread use all of OpenMP's places. It matters only if Troth came too late for start.cpp.
-void undo_openmp_pinning();
 
 // Words of the form NAME=VALUE, which are the same on two machines if the libraries there round alike.
 [[nodiscard]] std::string library_fingerprint();

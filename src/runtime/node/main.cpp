@@ -281,7 +281,6 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
   runtime::close_task_kinds();
   try {
     reserve_standard_streams();
-    runtime::undo_openmp_pinning();
     launch::Launch launch = runtime::read_launch();
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);

@@ -109,7 +109,6 @@ void Threads::work(std::uint32_t thread) {
   const Worker::Scope scope(worker);
   const WorkerMark mark(worker);
   limit_openmp_threads();
-  undo_openmp_pinning();
   WorkerPool::Own own = pool_.enrol(worker, thread);
   CoreMap::Tenant tenant(wakeups_.cores(), thread, numa_.home_of(thread));
   own_tenant = &tenant;

@@ -161,11 +161,6 @@ class ProcessTest(ClusterTest):
                 self.assertEqual(self.wait(job)["result"], str(len(cores)))
         self.assertEqual(self.printed(PINNED, "pin_in_main"), "1")
 
-    def test_openmp_does_not_pin_the_workers_of_a_library_that_is_opened(self) -> None:
-        command = (BUILT / "process_opener", BUILT / "libpinned_solver.so")
-        cores = self.printed(*command, OMP_PROC_BIND="true", LD_PRELOAD="libgomp.so.1")
-        self.assertEqual(int(cores), len(os.sched_getaffinity(0)))
-
     def test_a_host_may_have_more_cpus_than_a_cpu_set(self) -> None:
         self.assertEqual(self.printed(PINNED, MANY_CPUS=1), str(len(os.sched_getaffinity(0))))
 
