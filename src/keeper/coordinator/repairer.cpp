@@ -126,8 +126,8 @@ void Repairer::release_files() {
   std::vector<Release> releases = due_releases();
   if (releases.empty()) return;
   for (const Release& release : releases) asked_.insert(release.machine);
-  leadership_.ledger.confirm([this, releases = std::move(releases)] {
-    for (const Release& release : releases) send(release);
+  leadership_.ledger.confirm([this, due = std::make_shared<std::vector<Release>>(std::move(releases))] {
+    for (Release& release : *due) send(std::move(release));
   });
 }
 
@@ -418,7 +418,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
 }
 
 // `answer` is null if there was none.
-void Repairer::note_answer(const std::string& machine, const Json& answer) {
+void Repairer::note_answer(const std::string& machine, const Json& answer, std::vector<Stray> strays) {
   Told& told = told_.at(machine);
   if (answer.is_null()) {
     // What it last said is all that is known of it, should it have died.
@@ -439,10 +439,10 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
     }
   }
   if (!answer.contains("strays")) return;
-  is_inventory_due_ = is_inventory_due_ || (!told.strays && !answer["strays"].empty());
-  told.strays = answer["strays"].get<std::vector<Stray>>();
+  is_inventory_due_ = is_inventory_due_ || (!told.strays && !strays.empty());
+  told.strays = std::move(strays);
   for (const Stray& stray : *told.strays) {
-    const bool is_not_its_jobs = job_of(stray) != nullptr && is_set_aside(stray);
+    const bool is_not_its_jobs = !is_early(stray.life) && job_of(stray) != nullptr && is_set_aside(stray);
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))
       superseded_results_.insert(stray.blob.hash);
     if (!stray.is_result || stray.life.empty() || !stray.is_sound) continue;
@@ -456,17 +456,20 @@ void Repairer::note_answer(const std::string& machine, const Json& answer) {
 }
 
 // Each machine is asked apart, so that a slow one hides nothing of the others.
-void Repairer::send(const Release& release) {
-  const auto conclude = lifetime_.bind([this, machine = release.machine](const Json& answer) {
-    note_answer(machine, answer);
+void Repairer::send(Release release) {
+  const auto strays = std::make_shared<std::vector<Stray>>();  // which may be too many to parse on the loop
+  const auto conclude = lifetime_.bind([this, machine = release.machine, strays](const Json& answer) {
+    note_answer(machine, answer, std::move(*strays));
     asked_.erase(machine);
     if (!awaits_any()) canvass_ends_.reset();
     leadership_.wake();
   });
-  in_background([caller = leadership_.machine.caller, release, conclude] {
+  in_background([caller = leadership_.machine.caller, release = std::move(release), strays, conclude] {
     Json answer;
     try {
-      answer = caller.call(release.address, "release", release.request);
+      Json whole = caller.call(release.address, "release", release.request);
+      if (whole.contains("strays")) std::exchange(whole["strays"], {}).get_to(*strays);
+      answer = std::move(whole);
     } catch (const std::exception& error) {
       log_line(std::string("cannot release old files: ") + error.what());
     }

@@ -99,8 +99,8 @@ class Repairer {
   void guard_set_aside();
   void take_inventory();
   [[nodiscard]] bool awaits_any() const;
-  void note_answer(const std::string& machine, const Json& answer);
-  void send(const Release& release);
+  void note_answer(const std::string& machine, const Json& answer, std::vector<Stray> strays);
+  void send(Release release);
 
   Leadership& leadership_;
   const Jobs& jobs_;
