@@ -11,7 +11,6 @@
 #include "folder/job_inputs.hpp"
 #include "folder/log_folder.hpp"
 #include "folder/result_file.hpp"
-#include "keeper/node/files_in_memory.hpp"
 
 namespace troth::keeper {
 
@@ -19,10 +18,6 @@ namespace {
 
 constexpr unsigned audit_tries = 10;
 constexpr std::chrono::milliseconds audit_retry_pause{200};
-
-std::uint64_t left_of(std::uint64_t bytes, std::uint64_t taken) {
-  return bytes - std::min(taken, bytes / 8 * 7);
-}
 
 void attempt_step(Prepared& prepared, const Action& step) {
   try {
@@ -154,7 +149,6 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     if (submission.lacks_standard_input) prepared.input.use_tripwire(beginning);
     if (const auto sent = prepared.inputs.find(launch::standard_input); sent != prepared.inputs.end())
       prepared.input.use_file(sent->second);
-    prepared.file_bytes_in_memory = bytes_of_files_in_memory(machine, submission.id);
     if (!over) open_listeners(machine, prepared);
   });
 }
@@ -204,11 +198,6 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       submission_(order.submission),
       attempt_(order.attempt),
       prepared_(std::move(prepared)) {
-  const Shape& shape = machine.shape;
-  // Files first take what the budget leaves of the machine.
-  const std::uint64_t files = prepared_->file_bytes_in_memory / shape.domains;
-  const std::uint64_t slack =
-      shape.domain_share_bytes - std::min(shape.domain_share_bytes, shape.domain_memory_bytes);
   Json common = launch::Launch{
       .job = submission_.id,
       .attempt = layout.attempt,
@@ -216,9 +205,9 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .domains = layout.domains,
       .control_fd = 3,
       .listener_fd = 4,
-      .memory_bytes = left_of(shape.domain_memory_bytes,
-                              order.bytes_taken / shape.domains + files - std::min(files, slack)),
-      .share_bytes = left_of(shape.domain_share_bytes, files),
+      .memory_bytes = machine.shape.domain_memory_bytes - std::min(order.bytes_taken / machine.shape.domains,
+                                                                   machine.shape.domain_memory_bytes / 8 * 7),
+      .share_bytes = machine.shape.domain_share_bytes,
       .crowded = machine.shape.crowded,
       .inputs = prepared_->inputs,
       .input_checksums = prepared_->input_checksums,

@@ -23,7 +23,6 @@ struct Prepared {
   std::shared_ptr<OutputCapture> output;
   std::uint64_t trace_bytes = 0;  // for each domain
   Names segments;                 // the hashes of those that it has put in the cache
-  std::uint64_t file_bytes_in_memory = 0;
   Verdict verdict;
 };
 

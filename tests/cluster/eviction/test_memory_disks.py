@@ -62,14 +62,3 @@ class MemoryDiskTest(ClusterTest):
         report = self.wait(job)
         self.assertEqual(report["result"], "128")
         self.assertGreater(report["restored_tasks"], 64 * 9)
-
-    def test_another_jobs_checkpoint_is_no_room_for_a_job(self) -> None:
-        held = self.hoard(1, 100, self.release_file)
-        self.troth("hold", held)
-        self.assertGreaterEqual(self.saved_bytes(), 100 * MIB)
-        (self.scratch / "open").touch()
-        large = ("--", PROGRAM, 150, self.scratch / "open")
-        self.assertIn("memory", self.wait(self.troth("submit", *large).strip(), "failed")["error"])
-        self.troth("cancel", held)
-        eventually("its files have gone", lambda: not self.saved_bytes())
-        self.wait(self.troth("submit", *large).strip())
