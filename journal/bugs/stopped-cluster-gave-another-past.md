@@ -7,3 +7,4 @@
 - **Test.** The two tests of `NameTest` in tests/cluster/account/test_pasts.py that have `stopped` in their names.
 - **Cost.** None without a restore.
 - **Wrong guess.** `down` first waited in its request for the jobs' figures, which it makes only if some job runs.
+- **A regression.** At first any folder's word counted, so one that was away hid a result with which its job was done again. Only a holder's counts now.

@@ -120,7 +120,13 @@ Fates fates_of(const Found& found, const keeper::JobName& name, std::string rece
       if (std::ranges::count(deleted.old_results, hash) > 0 || (has_life && deleted.lives.contains(life)) ||
           is_unlisted)
         fates.deleted.insert(file);
-      if (deleted.superseded_results.contains(hash)) fates.disowned.insert(file);
+      // A job may have been done with it since, which only its holders are sure to have heard.
+      const auto is_here = [&](const auto& each) {
+        return keeper_of(each.first) == folder && hash_of_copy(each.first) == hash;
+      };
+      if (deleted.superseded_results.contains(hash) &&
+          (!has_life || std::ranges::any_of(found.results, is_here)))
+        fates.disowned.insert(file);
       if (fates.disowned.contains(file) || (has_life && deleted.superseded.contains(life)))
         fates.superseded.insert(file);
     }

@@ -106,6 +106,20 @@ class NameTest(PastCase):
         self.troth("down")
         self.assertEqual(self.troth("result", "a", "--out", self.out), "1\n")
 
+    def test_a_machine_that_was_away_does_not_hide_a_result_that_is_made_again(self) -> None:
+        self.set_result_aside()
+        eventually("both copies are listed", lambda: len(self.await_entry()["copies"]) == 2)
+        entry = self.await_entry()
+        self.troth("up", "--machines", 4)
+        note = self.folder("m3") / "deleted"
+        eventually("it has heard", lambda: entry["result_blob"]["hash"] in note.read_text())
+        self.give_notice("m3")
+        self.troth("resume", "a")
+        self.converse(b"monday", b"")
+        self.wait("a")
+        self.troth("down")
+        self.assertEqual(self.troth("result", "a", "--out", self.out), "1\n")
+
     def test_a_job_whose_deletion_was_undone_keeps_its_variables(self) -> None:
         self.back_up_held_job()
         self.troth("cancel", "a")
