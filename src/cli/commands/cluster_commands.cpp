@@ -6,6 +6,7 @@
 #include "cli/options.hpp"
 #include "cli/output.hpp"
 #include "cli/paths.hpp"
+#include "control/mentions.hpp"
 #include "keeper/keeper.hpp"
 
 namespace troth::cli {
@@ -174,7 +175,7 @@ void add_credentials(CLI::App& app) {
 void require_known(const Names& unlisted, const Json& catalog) {
   for (const std::string& name : unlisted) {
     if (std::ranges::count(catalog.value("holders", Names()), name) == 0 &&
-        catalog.value("problem", "").find(name) == std::string::npos)
+        !keeper::mentions(catalog.value("problem", ""), name))
       throw std::runtime_error(
           fmt::format("there is no machine {}; any other that was named is forgotten", name));
   }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/checks.hpp"
+#include "control/mentions.hpp"
 #include "control/variables_file.hpp"
 #include "folder/job_inputs.hpp"
 #include "folder/leftovers.hpp"
@@ -264,7 +265,7 @@ void Coordinator::handle(const Json& request, const Reply& reply, Instant since)
     for (const std::string& name : request.at("machines").get<Names>()) {
       // A catalog in trouble may be asking for the name of a machine that its records lack.
       if (!roster_.has_had(name) && std::ranges::count(health.holders, name) == 0 &&
-          health.problem.find(name) == std::string::npos)
+          !mentions(health.problem, name))
         return reply(refusal("there is no machine " + name));
     }
   }

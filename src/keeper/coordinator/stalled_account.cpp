@@ -12,37 +12,45 @@ namespace {
 // Finds keepers by name. After a move, the catalog has only their old addresses.
 class Directory {
  public:
-  Directory(const Json& members, const Machine& asker) : caller_(asker.caller) {
-    const auto note = [this](const Json& addresses) {
-      for (const auto& [name, address] : addresses.items())
-        candidates_[name].insert(address.get<std::string>());
-    };
+  Directory(const Json& members, const Machine& asker) : caller_(asker.caller), greeted_(asker.config.join) {
     if (members.contains("addresses")) note(members["addresses"]);
-    Names greeted = asker.config.join;
-    greeted.push_back(asker.self.address);
-    for (const std::string& address : greeted) {
-      run_logged([&] {
-        const Json answer = caller_.call(address, "ping", {{"wants_greeters", true}});
-        found_[answer.at("name")] = address;
-        note(answer.at("greeters"));
-      });
-    }
+    found_[asker.self.name] = greeted_.emplace_back(asker.self.address);
   }
 
   // Throws if it does not answer.
   [[nodiscard]] const std::string& address_of(const std::string& machine) {
     std::string& found = found_[machine];
-    for (const std::string& address : std::exchange(candidates_[machine], {})) {
-      run_logged([&] {
-        if (found.empty() && caller_.call(address, "ping").at("name") == machine) found = address;
-      });
-    }
+    do {
+      for (const std::string& address : std::exchange(candidates_[machine], {})) {
+        run_logged([&] {
+          if (found.empty() && caller_.call(address, "ping").at("name") == machine) found = address;
+        });
+      }
+    } while (found.empty() && ask_who_has_greeted());
     if (found.empty()) throw std::runtime_error("cannot ask " + machine + " what it keeps");
     return found;
   }
 
  private:
+  void note(const Json& addresses) {
+    for (const auto& [name, address] : addresses.items())
+      candidates_[name].insert(address.get<std::string>());
+  }
+
+  // Returns false if there was nobody left to ask.
+  bool ask_who_has_greeted() {
+    if (greeted_.empty()) return false;
+    run_logged([&] {
+      const Json answer = caller_.call(greeted_.back(), "ping", {{"wants_greeters", true}});
+      note(Json::object({{answer.at("name"), greeted_.back()}}));
+      note(answer.at("greeters"));
+    });
+    greeted_.pop_back();
+    return true;
+  }
+
   Caller caller_;
+  Names greeted_;
   std::map<std::string, std::set<std::string>> candidates_;
   std::map<std::string, std::string> found_;
 };

@@ -152,6 +152,14 @@ class FileTest(PastCase):
         (self.out / "out-0.result").rename(self.out / "out-0")
         self.assertEqual(self.written(), self.echoes())
 
+    def test_a_result_says_that_its_emitted_file_is_missing(self) -> None:
+        name = self.lose_job("write", "note", "text")
+        self.troth("down")
+        for copy in self.copies()["note"]:
+            copy.unlink()
+        self.troth("up")
+        self.assert_refused("has lost 1 of the job's 1 emitted files", "result", "--dir", self.dir, name)
+
     def test_copies_that_are_cut_short_are_mended(self) -> None:
         self.lose_job("write", "note", "text" * 1000)
         files = [file for file in sorted(self.kept("*"), reverse=True) if file.read_bytes().startswith(b"{")]

@@ -74,7 +74,7 @@ class StallTest(RaceCase):
         self.up(2)
         self.kill_machines("m1")
         eventually("it is stalled", lambda: self.status()["problem"])
-        self.assert_refused("there is no machine nosuch", "forget", "--dir", self.dir, "m1", "nosuch")
+        self.assert_refused("there is no machine 1", "forget", "--dir", self.dir, "m1", "1")
 
     def test_a_machine_that_crashes_before_a_killed_retire_is_repeated_is_not_called_retired(self) -> None:
         self.up(4)
