@@ -4,19 +4,23 @@
 
 namespace troth::keeper {
 
-void SpentInputs::note_deleted(const Lives& lives) {
+void SpentInputs::note_deleted(const Deletions& deleted) {
   const std::lock_guard lock(mutex_);
-  deleted_.add(lives);
+  deleted_.lives.add(deleted.lives);
+  deleted_.latest_ids.insert(deleted_.latest_ids.end(), deleted.latest_ids.begin(), deleted.latest_ids.end());
+  deleted_.trim();
 }
 
 void SpentInputs::drop(const fs::path& dir, BlobStore& blobs) {
   const std::lock_guard lock(mutex_);
   blobs.drop_cached_variables();
   std::vector<fs::path> files = blobs.kept_files();
-  const std::set<std::string> owned = names_owned_by(dir, deleted_);
-  std::erase_if(files, [&](const fs::path& file) { return !owned.contains(file.filename()); });
-  (void)blobs.release(sort_kept(dir, files, {.listed = deleted_}).spent, {UINT64_MAX, 0},
-                      std::bind_front(forget_owners, dir));
+  const std::set<std::string> owned = names_owned_by(dir, deleted_.lives);
+  std::erase_if(files, [&](const fs::path& file) {
+    return !owned.contains(file.filename()) && !deleted_.has_had_id(file.stem());
+  });
+  (void)blobs.release(sort_kept(dir, files, {.listed = deleted_.lives, .settled = deleted_.lives}).spent,
+                      {UINT64_MAX, 0}, std::bind_front(forget_owners, dir));
 }
 
 }  // namespace troth::keeper

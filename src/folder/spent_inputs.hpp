@@ -12,13 +12,13 @@ namespace troth::keeper {
 class SpentInputs {
  public:
   // Only what this process is told counts. The folder's own list may have a job that a restore brought back.
-  void note_deleted(const Lives& lives);
-  // Deletes those jobs' kept inputs, and the cached variables of all.
+  void note_deleted(const Deletions& deleted);
+  // Deletes those jobs' kept inputs, every file of the latest of them, and the cached variables of all.
   void drop(const fs::path& dir, BlobStore& blobs);
 
  private:
   std::mutex mutex_;
-  Lives deleted_;
+  Deletions deleted_;
 };
 
 }  // namespace troth::keeper

@@ -308,7 +308,7 @@ Json Requests::compute(const Json& request) {
 }
 
 void Requests::hear_of(const Deletions& deleted) {
-  spent_inputs_.note_deleted(deleted.lives);
+  spent_inputs_.note_deleted(deleted);
   note_deletions(machine_.dir(), deleted);
 }
 
