@@ -14,4 +14,4 @@
 
 The test then hung on some seeds. The starting tasks were slight, and so had one rank, and an endless trial starved an earlier one. A trial's rank now ends with its spawner's number.
 
-**Left.** If the starting task has run on another machine than its result's home, nothing tells that task that the result has no reader.
+**Left.** If another machine has stolen the starting task, nothing tells it that the result has no reader. Nor is a task watched that returned its future before the machine had any droppable work.
