@@ -39,8 +39,6 @@ class Result:
         self._job = job
         self._lock = threading.Lock()
         self._files: dict[str, Path] | None = None
-        if not report.get("result_files"):
-            link.unfetched.discard(job)
 
     def __str__(self) -> str:
         return self.text
