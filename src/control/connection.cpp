@@ -161,6 +161,21 @@ class Connection::Socket {
   Descriptor release() { return Descriptor(tls_.next_layer().release()); }
 
   void set_timeout(Timeout timeout) { timeout_ = timeout; }
+
+  void watch_path() {
+    watches_path_ = true;
+    const int one = 1;
+    ::setsockopt(descriptor(), SOL_SOCKET, SO_KEEPALIVE, &one, sizeof one);
+    for (const int seconds : {TCP_KEEPIDLE, TCP_KEEPINTVL})
+      ::setsockopt(descriptor(), IPPROTO_TCP, seconds, &one, sizeof one);
+  }
+
+  [[nodiscard]] tcp_info info() {
+    tcp_info found{};
+    socklen_t size = sizeof found;
+    ::getsockopt(descriptor(), IPPROTO_TCP, TCP_INFO, &found, &size);
+    return found;
+  }
   [[nodiscard]] const std::string& peer() const { return peer_; }
   SSL* session() { return tls_.native_handle(); }
   int descriptor() { return tls_.next_layer().native_handle(); }
@@ -234,6 +249,13 @@ class Connection::Socket {
         [&](const Done& done) { tls_.async_handshake(role, [done](error_code error) { done(error, 0); }); });
   }
 
+  // TCP_USER_TIMEOUT would also end a wait for a reader whose disk is busy.
+  [[nodiscard]] bool is_cut() {
+    const tcp_info state = info();
+    return (state.tcpi_retransmits > 1 || state.tcpi_probes > 1) &&
+           Timeout(state.tcpi_last_ack_recv) > usual_timeout;
+  }
+
   std::size_t await(const std::function<void(const Done&)>& start) {
     if (context_->closed || gave_up_) fail(asio::error::operation_aborted);
     std::optional<error_code> outcome;
@@ -243,7 +265,11 @@ class Connection::Socket {
       moved = count;
     });
     io_.restart();
-    if (!context_->closed) io_.run_for(timeout_);
+    const Timeout step = watches_path_ ? std::min(timeout_, Timeout(1000)) : timeout_;
+    for (Timeout left = timeout_; !context_->closed; left -= step) {
+      io_.run_for(step);
+      if (outcome || left <= step || is_cut()) break;
+    }
     if (!outcome && !context_->closed) io_.poll();  // it may be this process that was held up
     if (!outcome) {
       ::shutdown(descriptor(), SHUT_RDWR);
@@ -310,6 +336,7 @@ class Connection::Socket {
   std::string peeked_;
   bool connected_ = false;
   bool gave_up_ = false;
+  bool watches_path_ = false;
   bool streaming_ = false;
   Header header_{0};
   std::string body_;
@@ -369,6 +396,8 @@ Connection::~Connection() = default;
 
 void Connection::set_timeout(Timeout timeout) { socket_->set_timeout(timeout); }
 
+void Connection::watch_path() { socket_->watch_path(); }
+
 void Connection::pace(std::uint64_t bytes_a_second) {
   ::setsockopt(socket_->descriptor(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_a_second, sizeof bytes_a_second);
 }
@@ -389,12 +418,7 @@ std::string Connection::receive_attachment(const Json& message) {
   return bytes;
 }
 
-std::uint32_t Connection::resent_packets() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  ::getsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_total_retrans;
-}
+std::uint32_t Connection::resent_packets() const { return socket_->info().tcpi_total_retrans; }
 
 bool Connection::is_open() const {
   pollfd state{.fd = socket_->descriptor(), .events = POLLRDHUP};

@@ -88,6 +88,8 @@ class Connection {
   Connection& operator=(Connection&&) = delete;
 
   void set_timeout(Timeout timeout);
+  // From now on a wait ends after `usual_timeout` if not even the other side's kernel answers.
+  void watch_path();
   // Has the kernel spread what is sent from now on evenly, at no more than this rate.
   void pace(std::uint64_t bytes_a_second);
   // How many packets the kernel has had to send again.

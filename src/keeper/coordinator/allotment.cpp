@@ -72,6 +72,8 @@ class Allotter {
     if (seat.holder == nobody || (seat.holder < index && !runs(seat.holder))) return Cost::idle;
     const Bid& holder = bids_[seat.holder];
     const bool is_lower = holder.priority < bids_[index].priority;
+    // It gives way once it runs again, or has to wait.
+    if (!runs(seat.holder) && holder.has_groups) return Cost::too_much;
     if (!runs(seat.holder)) return is_lower ? Cost::claimed_by_lower : Cost::claimed;
     if (!holder.gives_way) return Cost::too_much;
     if (is_lower) return Cost::run_by_lower;

@@ -28,9 +28,10 @@ struct Bid {
   SharedNames acceptable;
   std::size_t least = 1;  // for one that runs, to repay a restart
   std::size_t most = 1;
-  Names machines;         // that it runs on, or else that have its checkpoint
-  bool claims = false;    // those, although it does not run, since it has only just stopped
-  bool gives_way = true;  // it can stop without losing its work
+  Names machines;           // that it runs on, or else that have its checkpoint
+  bool claims = false;      // those, although it does not run, since it has only just stopped
+  bool has_groups = false;  // that run on those all the same
+  bool gives_way = true;    // it can stop without losing its work
   bool has_run = false;
   bool keeps_place = true;  // as in invariant 3
   Instant since;            // when its attempt began, or when it began to wait for other jobs

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "control/variables_file.hpp"
 #include "keeper/coordinator/efficiency.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
@@ -16,6 +17,8 @@ namespace {
 
 std::string describe_blob(const Submission& submission, const std::string& hash) {
   for (const auto& [name, blob] : submission.inputs) {
+    if (blob.hash == hash && name == variables_input)
+      return "the job's variables cannot be read: every copy of their file is gone";
     if (blob.hash == hash)
       return fmt::format("the promise input(\"{}\") cannot be set: every copy of that file is gone", name);
   }

@@ -84,6 +84,7 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
   }
   if (!record_.held) placement_.claim(bid);
   if (crew_.count_staying() > 0) bid.machines = crew_.machines();
+  bid.has_groups = crew_.count_staying() > 0 && record_.groups.running > 0;
   return bid;
 }
 

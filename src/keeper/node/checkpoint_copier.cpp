@@ -106,6 +106,7 @@ struct CheckpointCopier::State {
     auto [partner, until] = std::exchange(lingering[address], {});
     if (!partner || now() > until) partner = std::make_shared<Connection>(machine.tls, address);
     partner->set_timeout(bulk_timeout);
+    partner->watch_path();
     lock.lock();
     require_wanted(address);
     current = partner;

@@ -101,6 +101,7 @@ void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& pi
     std::erase_if(connections_, [](const std::weak_ptr<Connection>& each) { return each.expired(); });
     connections_.push_back(partner);
     partner->set_timeout(bulk_timeout);
+    partner->watch_path();
   }
   partner->pace(pace_->of(burst_bytes_) / streams_wanted());
   const std::uint64_t later_bytes = unsent_bytes_ - total_bytes(piece.files);

@@ -11,3 +11,4 @@ foreach(suite IN ITEMS Notice Resizing Hold Priority)
   troth_cluster_test(giving_way_groups_${suite} -m unittest -v test_with_groups.${suite}Test
     -k stop_whole -k retire -k grow -k held_job -k idle_machine)
 endforeach()
+troth_cluster_test(giving_way_cut_copies test_cut_copies.py)

@@ -212,6 +212,24 @@ TEST(Allotment, EveryJobEndsBehindAnEndlessStreamOfOthers) {
   }
 }
 
+TEST(Allotment, AnUrgentJobDoesNotStartOnTheGroupsOfAJobThatIsBetweenAttempts) {
+  const Names machines{"m0", "m1"};
+  const auto all = std::make_shared<const Names>(machines);
+  for (const bool has_groups : {false, true}) {
+    const std::vector<Grant> grants =
+        allot(machines, {{.job = "urgent", .priority = 5, .acceptable = all, .most = 2},
+                         {.job = "sweep",
+                          .acceptable = all,
+                          .most = 2,
+                          .machines = machines,
+                          .claims = true,
+                          .has_groups = has_groups,
+                          .has_run = true}});
+    EXPECT_EQ(grants[has_groups ? 1 : 0].machines, machines);
+    EXPECT_EQ(grants[has_groups ? 0 : 1].action, Grant::Action::wait);
+  }
+}
+
 TEST(Allotment, UrgentJobsThatWereThereAllAlongAreNeverInterruptedForATurn) {
   for (unsigned seed = 0; seed < 20; ++seed) {
     Stream stream(seed);

@@ -14,10 +14,10 @@ class GroupsCase(SweepCase):
     def figure(self, job: str, name: str) -> int:
         return int(eventually("it has groups", lambda: [(self.job(job)["groups"] or {})[name]])[0])
 
-    def replace_coordinator(self, job: str) -> None:
+    def lose(self, machine: str, job: str) -> None:
         eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
         before = self.job(job)["attempts"]
-        self.kill_machines(self.status()["coordinator"])
+        self.kill_machines(machine)
         eventually("it goes on", lambda: any(each["running_at"] for each in self.job(job)["history"][before:]))
 
 
@@ -46,7 +46,7 @@ class MachinesTest(GroupsCase):
         self.await_steps(90, "table")
         self.await_steps(300, "group")
         self.await_checkpoint(job)
-        self.replace_coordinator(job)
+        self.lose(self.status()["coordinator"], job)
         self.assertGreater(eventually("it runs", lambda: self.figure(job, "trunk_machines")), 1)
 
     def test_a_wide_trunk_that_is_left_with_one_machine_keeps_its_groups(self) -> None:
@@ -198,6 +198,6 @@ class ReportTest(GroupsCase):
         eventually("some are done", lambda: self.figure(job, "done") >= 3)
         for _ in range(2):
             self.await_checkpoint(job)
-        self.replace_coordinator(job)
+        self.lose("m0", job)
         self.release()
         self.assertEqual(self.wait(job)["groups"]["done"], 9)
