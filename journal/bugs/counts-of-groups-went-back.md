@@ -6,4 +6,5 @@
 - **Fix.** Each dispatcher has a name, and their counts add up. A group's tasks are compared with those that it restores, and count in full when it is dropped.
 - **Test.** `test_the_counts_of_groups_outlast_the_roots_machine` and `test_a_group_that_starts_afresh_counts_its_tasks_as_rerun`.
 - **Cost.** None.
+- **A mistake in the first fix.** A result that had been fetched but not yet given counted both as done and as left, so one run in five was off by one. The first test missed that, since it killed the coordinator and not the root's machine.
 - **Left.** Tasks are sampled every 0.3 s. Where survivors keep their work, what they did since their last sample hides as much of a lost machine's.

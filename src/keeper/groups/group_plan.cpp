@@ -271,7 +271,7 @@ void GroupPlan::note_fetched(const std::string& id, bool fetched, Instant now) {
   Group& group = found->second;
   if (fetched) {
     group.stage = Stage::done;
-    past_.groups.done += count_wanted(group.order.bundles);
+    group.uncounted = count_wanted(group.order.bundles);
     group.commits_left = commits_to_keep_result;
     unfetched_in_a_row_ = 0;
     group.order.is_fetched = true;
@@ -289,6 +289,7 @@ std::vector<GroupPlan::Answer> GroupPlan::take_answers() {
   for (auto& [id, group] : groups_) {
     const std::vector<Bundle>& bundles = group.order.bundles;
     if (wants_are_stale_ || group.stage != Stage::done || count_wanted(bundles) < bundles.size()) continue;
+    past_.groups.done += std::exchange(group.uncounted, 0);
     Answer& answer = answers.emplace_back(Answer{.result = group.order.result});
     for (const Bundle& bundle : bundles)
       answer.serials.push_back(wanted_.extract(bundle.key()).mapped().second.serial);

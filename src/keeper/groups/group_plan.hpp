@@ -151,6 +151,7 @@ class GroupPlan {
     std::optional<Instant> moves_by;  // with or without a final cut
     std::string bound_for;            // a machine, or "" for any
     unsigned moves = 0;
+    std::size_t uncounted = 0;  // as done, since they still count as out
     unsigned commits_left = 0;  // of the trunk's, until that surely has the result
 
     [[nodiscard]] std::uint64_t tasks() const {
