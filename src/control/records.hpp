@@ -136,6 +136,7 @@ struct GroupTally {
   std::uint64_t ready = 0;       // these three are of those that run
   std::uint64_t memory_bytes = 0;
   double longest_task_seconds = 0;
+  bool are_all_given = false;  // to the trunk's present attempt
   std::uint64_t done = 0;
   std::uint64_t restarts = 0;
   std::uint64_t moved = 0;
@@ -158,7 +159,8 @@ struct GroupTally {
   }
 };
 TROTH_JSON(GroupTally, dispatcher, out, running, recovering, vacating, tasks, ready, memory_bytes,
-           longest_task_seconds, done, restarts, moved, checkpoints, tasks_rerun, cut_short, handed_back)
+           longest_task_seconds, done, restarts, moved, checkpoints, tasks_rerun, cut_short, handed_back,
+           are_all_given)
 
 // That a job keeps losing a long task to other jobs, and finishes none in between.
 struct Setback {

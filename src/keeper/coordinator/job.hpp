@@ -229,9 +229,10 @@ class Job {
     std::string moving_problem;
     std::optional<Demand> departure;
     std::optional<Demand> reallotment;
-    std::string short_because;      // "" unless it has, with its crew, fewer machines than its least
-    bool groups_lost_work = false;  // in giving way
-    double crew_silent_at = 0;      // of the first machine whose loss the dispatcher has yet to report
+    std::string short_because;       // "" unless it has, with its crew, fewer machines than its least
+    bool groups_lost_work = false;   // in giving way
+    double crew_silent_at = 0;       // of the first machine whose loss the dispatcher has yet to report
+    std::uint64_t groups_given = 0;  // at least, by its last commit
     Cuts cuts{began};
     std::optional<Ending> ending;
   };

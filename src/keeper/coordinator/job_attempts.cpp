@@ -417,7 +417,9 @@ void Job::settle_checkpoint() {
     bench(placement_.faults().note_progress());
   }
   if (count_tasks() > record_.setback.tasks) record_.setback = {};
-  if (record_.groups.out == 0) record_.groups_saved = record_.groups.done;
+  // This cut began after the last was committed, but perhaps before later results came.
+  record_.groups_saved = std::max(record_.groups_saved, current_->groups_given);
+  if (tally.groups.are_all_given) current_->groups_given = record_.groups.done;
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   crew_.note_commit();

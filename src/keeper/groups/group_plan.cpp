@@ -348,6 +348,7 @@ Tally GroupPlan::tally() const {
   }
   for (const auto& [name, hand] : hands_) total.peak_bytes += hand.peak_bytes;
   groups.out = wanted_.size();
+  groups.are_all_given = is_in_charge_ && !wants_are_stale_ && wanted_.empty();
   if (groups.running == 0 && groups.recovering > 0)
     total.note = "its groups wait for a machine that can run them; last " + last_trouble_;
   return total;

@@ -254,6 +254,7 @@ class GroupPlan {
   std::string failure_;
   std::string last_trouble_;
   StuckWatch stuck_;
+  std::set<std::uint32_t> killing_kinds_;  // that any group has found
   std::set<std::string> reported_tokens_;  // of the attempts that machines say they have
   Tally past_;                             // of attempts that are over
   Work usual_;                             // of the groups that have finished

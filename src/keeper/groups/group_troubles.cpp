@@ -63,6 +63,8 @@ void GroupPlan::judge(Group& group, RestartPolicy::Facts facts) {
   if (decision.step == Step::audit || decision.step == Step::wait) return;
 
   // Other groups need not find the same fault each for itself.
+  const std::vector<std::uint32_t>& kinds = troubles.record.child_deaths.killing_kinds;
+  killing_kinds_.insert(kinds.begin(), kinds.end());
   const auto& [machine, verdict] = facts.findings.front();
   if (const auto hand = hands_.find(decision.sits_out); hand != hands_.end()) {
     hand->second.bench.strike(now, decision.bench);

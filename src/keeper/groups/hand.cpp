@@ -189,6 +189,7 @@ void Hand::begin(const Names& bundles) {
               .bytes_taken = around_.trunk_bytes(),
               .relay = uplink_.foreman()};
   order.submission.id = store_of(group.id);
+  std::ranges::copy(group.killing_kinds, std::back_inserter(order.killing_kinds));
   for (const Bundle& bundle : group.bundles)
     std::ranges::copy(bundle.libraries, std::back_inserter(order.trunk_libraries));
   const Action report = [this] { reporter_.request(); };
