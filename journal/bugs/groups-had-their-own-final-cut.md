@@ -6,3 +6,4 @@
 - **Fix.** [One set of rules](../one-set-of-rules.md). The job's history says when a group's work was not saved.
 - **Test.** `HoldTest` and `ReportTest` in tests/cluster/groups, and giving_way/test_with_groups.py.
 - **Cost.** A hold can take 30 s for the groups, and then 30 s for the trunk.
+- **A mistake in the first fix.** An urgent job that came during such a hold waited for all of it. A model testing the fix found that.

@@ -78,7 +78,8 @@ class Job {
 
   [[nodiscard]] bool accepted() const { return accepted_; }
   [[nodiscard]] std::string state() const {
-    return saved_.held && !current_ && !crew_.is_vacating() ? "held" : saved_.state;
+    return saved_.held && !has_ended(record_.state) && !current_ && !crew_.is_vacating() ? "held"
+                                                                                         : saved_.state;
   }
   [[nodiscard]] bool ended() const { return has_ended(saved_.state); }
   [[nodiscard]] bool is_copying_inputs() const { return inputs_->is_copying(); }

@@ -25,7 +25,9 @@ bool Job::allows_groups() const {
 }
 
 std::optional<Leave> Job::leave_of_all() const {
-  if (record_.held) return Leave::hold;
+  // Another job may be waiting for the trunk, which goes last.
+  if (record_.held)
+    return current_ && current_->reallotment && current_->reallotment->forced ? Leave::yield : Leave::hold;
   if (current_ ? !current_->short_because.empty() : placement_.is_aside()) return Leave::yield;
   return std::nullopt;
 }

@@ -137,6 +137,8 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
       current_->reallotment = demand_to_grow();
     }
     if (current_->reallotment && !was_asked) leadership_.wake();
+  } else if (bid.stance == Bid::Stance::runs) {
+    reclaimed_ = {grant.machines.begin(), grant.machines.end()};
   } else if (grant.action == Grant::Action::start) {
     const Names trunk = seat_trunk(grant.machines);
     Placement::Choice choice = placement_.choose(fleet, trunk, grant.machines.size() - trunk.size());

@@ -74,7 +74,8 @@ class MachinesTest(GroupsCase):
 class KeepingTest(GroupsCase):
     def test_results_that_each_fit_do_not_end_the_groups(self) -> None:
         self.troth("up", "--machines", 2, "--nodes", 1, "--workers", 4, "--memory", "256M")
-        self.assertEqual(self.wait(self.sweep(groups=6, steps=50, result_kb=18_000))["groups"]["done"], 6)
+        groups = self.wait(self.sweep(groups=6, steps=50, result_kb=18_000))["groups"]
+        self.assertEqual((groups["done"], groups["given_up"]), (6, ""))
 
     def test_two_memos_with_one_key_keep_their_groups(self) -> None:
         self.up(2)
@@ -143,6 +144,14 @@ class HoldTest(GroupsCase):
         self.troth("resume", job)
         self.wait(job)
         self.assertEqual(len(self.steps("gate")), 2)
+
+    def test_an_urgent_job_does_not_wait_for_a_hold(self) -> None:
+        self.up(2, "--memory", "256M")
+        job = self.sweep(tables=70, groups=2, gate_within=True)
+        self.await_steps(2, "gate")
+        self.begin_hold(job)
+        urgent = self.wait(self.submit(options=("--priority", 5, "--machines", 1)))
+        self.assertLess(urgent["start_seconds"], 20, "it waited for as long as the hold would")
 
     def test_groups_that_have_run_briefly_keep_their_work_over_a_hold(self) -> None:
         self.up(2)
