@@ -154,6 +154,8 @@ RestartPolicy::Decision RestartPolicy::on_death(const Facts& facts, Decision res
   const auto& [machine, verdict] = facts.findings.front();
   const std::uint32_t count = ++record_.exits_since_checkpoint;
   if (record_.child_deaths.note(verdict.subject, count)) return restart;
+  if (verdict.subject.starts_with(ChildDeaths::mark) && count < ChildDeaths::proving_deaths_in_a_row)
+    return restart;
   if (record_.exit_sites.size() < max_exit_sites) record_.exit_sites.push_back(machine);
   if (!placement_.faults().note_death(count, machine, placement_.candidates(facts.fleet))) {
     if (count > prompt_retries) restart.delay = retry_step * std::min(count, 20U);
