@@ -208,10 +208,6 @@ std::optional<Demand> Job::demand_of_crew() const {
     if (has_use && crew_.count_staying() >= least_worth_growing_to()) return demand_to_grow();
     return std::nullopt;
   }
-  // A long task would start again.
-  if (current_->tally.longest_task_seconds >= 2 && !current_->signal.paused &&
-      (!is_narrow || crew_.count_staying() < least_worth_growing_to()))
-    return std::nullopt;
   return Demand{
       .reason = is_narrow ? "it has work for all its machines, besides its groups" : stopped_to_narrow,
       .patience = FinalCut::longest_patience / 3,

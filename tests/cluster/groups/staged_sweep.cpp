@@ -24,7 +24,6 @@ std::map<std::string, long> settings{
     {"steps", 0},        // of each group
     {"gate_within", 0},  // whether each group ends with a gate
     {"result_kb", 0},    // of each group
-    {"brief_first", 0},  // whether the first group has no steps
     {"first_kb", 0},     // that the first group's result has besides
     {"busy_gate", 0},    // whether a task that no checkpoint can pass is at a gate all along
     {"gate_beside", 0},  // whether the trunk takes the first group's result through a gate
@@ -69,8 +68,7 @@ Bytes table(long index) {
 }
 
 future<Bytes> solve(long index, long count) {
-  const long steps = index == 0 && settings.at("brief_first") != 0 ? 0 : settings.at("steps");
-  const future<long> end = spawn<chain>("group" + std::to_string(index), count, steps);
+  const future<long> end = spawn<chain>("group" + std::to_string(index), count, settings.at("steps"));
   return spawn<filled>((settings.at("result_kb") + (index == 0 ? settings.at("first_kb") : 0)) * 1000,
                        spawn<gate>(std::string("gate_within"), end));
 }

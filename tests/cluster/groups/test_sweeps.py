@@ -88,16 +88,6 @@ class KeepingTest(GroupsCase):
         self.assertEqual([report["groups"][key] for key in ("given_up", "done", "handed_back")], ["", 5, 1])
         self.assertEqual(self.repeats(), self.repeats("group0"))
 
-    def test_a_trunk_does_not_give_up_a_long_task_to_change_its_width(self) -> None:
-        self.up(2)
-        job = self.sweep(groups=2, steps=800, brief_first=True, gate_beside=True)
-        self.await_steps(700, "group1")
-        before = len(self.steps("gate"))
-        eventually("a task is queued behind it", lambda: self.figure(job, "done") == 2)
-        for _ in range(4):
-            self.await_checkpoint(job)
-        self.assertEqual(len(self.steps("gate")), before)
-
 
 class HoldTest(GroupsCase):
     def begin_hold(self, job: str) -> None:
