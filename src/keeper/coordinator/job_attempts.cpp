@@ -57,7 +57,11 @@ void Job::bench(const Names& machines) {
 Order Job::idle_order() const {
   Order order = whole_order();
   if (!crew_.machines().empty()) return order;
-  order.submission = {.id = saved_.submission.id, .command = {saved_.submission.command.front()}};
+  order.submission = {.id = saved_.submission.id, .command = saved_.submission.command};
+  // A keeper that has no coordinator lists its jobs from their orders.
+  constexpr std::size_t longest_whole_command = 1024;
+  if (Names& command = order.submission.command; to_text(command).size() > longest_whole_command)
+    command = {command.front(), "..."};
   order.whereabouts = {};
   return order;
 }

@@ -26,8 +26,11 @@ bool Job::allows_groups() const {
 
 std::optional<Leave> Job::leave_of_all() const {
   // Another job may be waiting for the trunk, which goes last.
+  const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
   if (record_.held)
-    return current_ && current_->reallotment && current_->reallotment->forced ? Leave::yield : Leave::hold;
+    return current_ && !reclaimed_.empty() && std::ranges::any_of(current_->run.working(), is_reclaimed)
+               ? Leave::yield
+               : Leave::hold;
   if (current_ ? !current_->short_because.empty() : placement_.is_aside()) return Leave::yield;
   return std::nullopt;
 }

@@ -1,5 +1,6 @@
 """Whatever holds for a job holds for one with groups."""
 
+import json
 import re
 import shutil
 import time
@@ -199,6 +200,21 @@ class ReportTest(GroupsCase):
         self.troth("cancel", urgent)
         self.release()
         self.assertGreaterEqual(self.wait(job)["tasks_rerun"], 200)
+
+    def test_a_keeper_with_no_coordinator_shows_the_arguments_of_a_held_job(self) -> None:
+        self.up(3)
+        job = self.sweep(prepare=ENDLESS)
+        self.await_steps(1)
+        self.troth("hold", job)
+        command = self.job(job)["command"]
+        eventually("its nodes are gone", lambda: not any(each["node_pids"] for each in self.status()["machines"]))
+        first = int(self.status()["coordinator"][1:])
+        self.kill_machines(f"m{first}", f"m{(first + 1) % 3}")
+
+        def shown() -> object:
+            return json.loads(self.attempt("status", "--dir", self.dir, "--json")[1] or "{}")["jobs"][0]["command"]
+
+        self.assertEqual(eventually("it is listed", shown), command)
 
     def test_the_counts_of_groups_outlast_the_roots_machine(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
