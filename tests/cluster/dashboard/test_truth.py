@@ -115,7 +115,9 @@ class TableTest(EventTest):
         self.await_text("#jobs", job, third)
         eventually("all three hold the catalog", lambda: len(self.status()["catalog"]["holders"]) == 3)
         leader = self.status()["coordinator"]
-        self.kill_machines(leader, min({"m0", "m1"} - {leader}))
+        keeper = self.machine(leader)["keeper_pid"]
+        self.kill_machines(min({"m0", "m1"} - {leader}))  # first, or it might still elect the third
+        os.kill(keeper, signal.SIGKILL)
         self.await_text("#hot", "not known without a coordinator")
         self.browser.run("document.getElementById('find').value = 'échecs'")
         eventually("it has searched again", lambda: job not in self.browser.text("#jobs"))
