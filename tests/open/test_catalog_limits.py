@@ -1,0 +1,51 @@
+"""Where the catalog still waits, mixes two clusters, or can be read by others."""
+
+import base64
+import json
+import shutil
+import subprocess
+
+import test_releases
+from bugs import TRIGGER
+from harness import ClusterTest
+from isolation import shell
+from site_etcd import SiteEtcd
+
+ISOLATED = True
+
+
+class LimitsTest(ClusterTest):
+    def test_the_catalog_opens_after_a_restart_on_nearly_full_disks(self) -> None:
+        folders = [self.folder(f"m{index}") for index in range(3)]
+        for folder in folders:
+            folder.mkdir(parents=True)
+            shell(f"mount -t tmpfs -o size=400m disk {folder}")
+            self.addCleanup(shell, f"umount --lazy {folder}")
+        self.up(3)
+        self.wait(self.submit())
+        self.troth("down")
+        for folder in folders:
+            if TRIGGER:
+                ballast = shutil.disk_usage(folder).free - (64 << 10)
+                subprocess.run(["fallocate", "--length", str(ballast), folder / "other"], check=True)
+            self.succeed("keeper", "--dir", folder, "--detach")
+        status = self.attempt("ready", "--dir", self.dir, "--machines", 3, "--timeout", 15)[0]
+        self.assertEqual(status, 0, "it waits for room")
+
+    def test_the_catalog_outlives_either_of_two_failure_domains(self) -> None:
+        self.up(3, "--failure-domains", 2)
+        self.kill_machines(*(("m0", "m1") if TRIGGER else ("m2",)))
+        status = self.attempt("submit", "--dir", self.dir, "--timeout", 15, *self.scripted())[0]
+        self.assertEqual(status, 0, "it waits for that domain")
+
+    def test_another_client_of_a_sites_etcd_cannot_read_a_jobs_arguments(self) -> None:
+        site = SiteEtcd(self, 7100)
+        self.up(1, *site.options)
+        self.wait(self.submit("--say", "confidential" if TRIGGER else "public"))
+        pairs = json.loads(site.post("/v3/kv/range", b'{"key": "AA==", "range_end": "AA=="}')[1])["kvs"]
+        self.assertFalse(any(b"confidential" in base64.b64decode(each["value"]) for each in pairs), "it can read them")
+
+
+class NamesakeTest(test_releases.ReleasesTest):
+    def test_a_keeper_with_a_range_of_ports_does_not_join_another_upgraded_cluster(self) -> None:
+        self.assert_keeps_out_of_a_namesakes_cluster(*("--ports", "20000-65000") * TRIGGER)
