@@ -1,0 +1,43 @@
+"""Open bugs with small values and long tasks."""
+
+import os
+import signal
+
+from bugs import TRIGGER, BugTest, within
+from harness import eventually
+
+
+class StrainTest(BugTest):
+    def strain(self, case: str) -> str:
+        self.environment["TROTH_CHECKPOINT_MS"] = "200"
+        self.troth("up", "--nodes", 1, "--workers", 3, "--memory", "64M")
+        return self.launch("strained_jobs", case, self.scratch, int(TRIGGER))
+
+    def reach_gate(self, case: str) -> str:
+        job = self.strain(case)
+        eventually("it is at the gate", (self.scratch / "reached").exists)
+        return job
+
+    def save(self, job: str) -> None:
+        self.await_checkpoint(job)
+        self.await_checkpoint(job)
+
+    def test_small_values_fill_the_budget_while_a_task_polls(self) -> None:
+        job = self.strain("beside_a_poll")
+        self.assertTrue(within(8, lambda: self.has_ended(job)), "it still waits for room")
+        self.wait(job)
+
+    def test_one_tasks_loop_of_small_values_is_held_back(self) -> None:
+        self.wait(self.strain("small_loop"))
+
+    def test_a_small_shared_buffer_is_restored_once(self) -> None:
+        self.save(job := self.reach_gate("shared_buffers"))
+        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        eventually("it starts again", lambda: self.job(job)["attempts"] > 1)
+        (self.scratch / "gate").touch()
+        self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")
+
+    def test_checkpoints_pass_a_task_that_has_made_very_many_promises(self) -> None:
+        job = self.reach_gate("many_promises")
+        before = self.job(job)["checkpoints"]
+        self.assertTrue(within(6, lambda: self.job(job)["checkpoints"] > before + 2), "checkpoints have stopped")
