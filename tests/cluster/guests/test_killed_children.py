@@ -40,3 +40,8 @@ class KilledChildrenTest(ClusterTest):
         result, attempts = self.outcome(self.begin("system", 20, "timeout -s KILL 0.01 sleep 1000"))
         self.assertEqual(result, "20")
         self.assertLessEqual(attempts, 17)
+
+    def test_so_it_is_in_a_group(self) -> None:
+        self.up(2)
+        job = self.begin("system", 2, "timeout -s KILL 0.01 sleep 1000", "groups")
+        self.assertEqual(self.outcome(job)[0], "4")
