@@ -26,3 +26,26 @@ These are from four cores of a busy host, and the solver's are single runs.
 | `--method patches` with waves | 3.2 | 3.6 |
 | A served sphere of 81,920 cells, to its first solve | 5.6 | 10.3 |
 | A `smooth` Gaussian on 66,000 points | 4.7 | 13.4 |
+
+## The later fixes
+
+Commit c904e6c1 was timed in the same way, with seed 55219, and with `troth-bench` under `troth run`. Each H-LU gave the checker's digest.
+
+| | 180993d5 | c904e6c1 |
+|---|---|---|
+| `troth-hlu --profile medium` on one machine, s | 25.2, 24.9, 24.8 | 25.5, 24.8, 25.1 |
+| On eight stand-ins | 33.2, 31.6, 31.6 | 32.6, 31.8, 31.9 |
+| `troth-bench empty`, ns | 290, 268, 277 | 295, 263, 263 |
+| `coroutine` | 772, 706, 685 | 779, 658, 658 |
+| `wait-remote` over TCP | 6,537, 5,885, 6,059 | 6,058, 6,117, 6,226 |
+| `troth-bem --seafloor 32768`, s | 0.28, 0.26, 0.27 | 0.28, 0.27, 0.27 |
+| `--seafloor 270000`, which is now [checked on every entry](bugs/solver-sampled-residuals.md) | 2.1, 1.8, 2.0 | **6.4, 6.0, 6.0** |
+
+A model testing the runtime measured these on four busy cores.
+
+| | Slower by |
+|---|---|
+| A reduction whose result has a hook that is not marked `exact` | 20 to 40 times |
+| `fork` beside an input of 256 MB, with several nodes on a machine | 10 to 20 times |
+| Tiny nested droppable tasks, on several machines | About 3 times |
+| Tiny tasks that pass one buffer on, with several nodes on a machine | About twice |
