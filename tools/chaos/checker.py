@@ -86,6 +86,8 @@ class Checker:
         self.stories = {event["job"]: Story(Job(**event["description"]), event) for event in sent}
         for event in events:
             self.events[event["kind"]].append(event)
+            if self.events["went back"] and event["kind"] == "report":
+                continue  # its job may have lost its end and its history, but never its result
             if event.get("job") in self.stories:
                 self.stories[event["job"]].events[event["kind"]].append(event)
             elif "job" in event:
@@ -112,6 +114,8 @@ class Checker:
                 self.check_history(story)
             if story.events["deleted"]:
                 self.require("delete", not story.events["last seen"], f"{story} was deleted, and is back")
+            elif self.events["went back"]:
+                continue
             elif self.events["finished"] and (story.events["accepted"] or story.ends()):
                 self.check_kept(story)
         return self.verdict

@@ -13,6 +13,7 @@ from typing import Callable
 
 from jobs import Job
 from machine import Machine, Site, shell
+from outside_etcd import OutsideEtcd
 from record import Json, Record
 
 PATIENCE_SECONDS = 150  # for anything that must happen at last
@@ -27,6 +28,7 @@ class Shape:
     memory: str = "2G"
     disk_gib: int = 2
     grace: int = 30
+    has_site_etcd: bool = False
 
 
 class Stuck(Exception):
@@ -51,6 +53,8 @@ class Cluster:
         if site.isolated:
             site.make_bridge()
         self.machines = [Machine(site, index, shape.disk_gib) for index in range(shape.machines)]
+        self.site_etcd = OutsideEtcd(site) if shape.has_site_etcd else None
+        self.has_gone_back = False  # its catalog, to a backup
         self.latest: Json = {}  # the last status that came from a coordinator
         self.disturbed: set[Machine] = set()  # those whose network has a fault
         self.talkers: list[threading.Thread] = []  # clients that may outlast their load
@@ -75,6 +79,7 @@ class Cluster:
             *("--listen", machine.contact, "--ports", "7001-7999", "--transport", shape.transport),
             *("--nodes", str(shape.nodes), "--workers", str(shape.workers), "--memory", shape.memory),
             *("--grace", str(shape.grace)),
+            *(self.site_etcd.keeper_options if self.site_etcd else ()),
         ]
 
     def restart(self, machine: Machine) -> None:
@@ -102,6 +107,8 @@ class Cluster:
 
     def heal(self) -> None:
         self.record.add("heal")
+        if self.site_etcd:
+            self.site_etcd.heal()
         while self.disturbed:
             self.disturbed.pop().mend_network()
         for machine in self.machines:
@@ -115,6 +122,8 @@ class Cluster:
     def stop(self) -> None:
         for machine in self.machines:
             machine.kill()
+        if self.site_etcd:
+            self.site_etcd.kill()
 
     def named(self, name: str) -> Machine:
         return next(machine for machine in self.machines if machine.name == name)
@@ -205,12 +214,15 @@ class Cluster:
     def unsettled(self) -> str:
         """What keeps the cluster from being whole: machines, catalog and two equal copies of everything."""
         status = self.status()
-        if not status.get("coordinator") or status["problem"] or status["catalog"]["problem"]:
+        if not status.get("coordinator") or status["problem"]:
             return f"no working coordinator: {status.get('problem')} {status.get('catalog')}"
+        if (problem := status["catalog"]["problem"]) and not (self.has_gone_back and "are set aside" in problem):
+            return f"the catalog has a problem: {problem}"
         if status["catalog"]["healing"]:
             return f"the catalog is healing: {status['catalog']}"
         up = [machine["name"] for machine in status["machines"] if machine["state"] == "up"]
-        if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < min(len(up), 3):
+        holders = 0 if self.site_etcd else min(len(up), 3)
+        if len(up) != len(self.machines) or len(status["catalog"]["holders"]) < holders:
             return f"only {up} are up, with the catalog on {status['catalog']['holders']}"
         # A job that ends meanwhile drops its inputs, so those are read before the results, which may be large.
         for job in sorted(status["jobs"], key=lambda job: bool(job["state"] == "done")):

@@ -1,6 +1,7 @@
 """Every scenario, by name."""
 
 import calm_scenarios
+import client_scenarios
 import custody_scenarios
 import damage_scenarios
 import giving_way_scenarios
@@ -13,6 +14,7 @@ import medley_scenarios
 import mixed_scenarios
 import passing_scenarios
 import recovery_scenarios
+import restore_scenarios
 import spread_scenarios
 import watched_scenarios
 from stage import Scenario
@@ -33,6 +35,8 @@ MODULES = (
     calm_scenarios,
     mail_scenarios,
     medley_scenarios,
+    restore_scenarios,
+    client_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario
