@@ -4,8 +4,23 @@
 
 namespace troth::keeper {
 
-void SpentInputs::note_deleted(const Deletions& deleted) {
+void SpentInputs::enter(std::uint64_t term) {
+  if (term <= term_) return;
+  term_ = term;
+  of_this_term_ = {};
+}
+
+void SpentInputs::note_present(const std::string& life, std::uint64_t term) {
   const std::lock_guard lock(mutex_);
+  enter(term);
+  if (!of_this_term_.contains(life)) deleted_.lives.remove(life);
+}
+
+void SpentInputs::note_deleted(const Deletions& deleted, std::uint64_t term) {
+  const std::lock_guard lock(mutex_);
+  if (term < term_) return;
+  enter(term);
+  of_this_term_.add(deleted.lives);
   deleted_.lives.add(deleted.lives);
   deleted_.latest_ids.insert(deleted_.latest_ids.end(), deleted.latest_ids.begin(), deleted.latest_ids.end());
   deleted_.trim();

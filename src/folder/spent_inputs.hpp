@@ -8,17 +8,24 @@
 
 namespace troth::keeper {
 
+// Only what this process is told counts. The folder's own list may have a job that a restore brought back.
+// So may what was said in an earlier term, since a site's etcd can go back under keepers that run.
 // Thread-safe.
 class SpentInputs {
  public:
-  // Only what this process is told counts. The folder's own list may have a job that a restore brought back.
-  void note_deleted(const Deletions& deleted);
+  void note_deleted(const Deletions& deleted, std::uint64_t term);
+  // The coordinator of that term has the job. Within one term that may be older news than its deletion.
+  void note_present(const std::string& life, std::uint64_t term);
   // Deletes those jobs' kept inputs, every file of the latest of them, and the cached variables of all.
   void drop(const fs::path& dir, BlobStore& blobs);
 
  private:
+  void enter(std::uint64_t term);
+
   std::mutex mutex_;
+  std::uint64_t term_ = 0;
   Deletions deleted_;
+  Lives of_this_term_;
 };
 
 }  // namespace troth::keeper

@@ -284,7 +284,7 @@ Json Requests::compute(const Json& request) {
   if (type == "has_room_for_credentials") return rekeying_.claim(request);
   if (type == "take_credentials") return rekeying_.take(request);
   if (type == "note_deletions") {
-    hear_of(request.at("deleted"));
+    hear_of(request.at("deleted"), machine_.loop.ask([&] { return tree_.version().term; }));
     await_clean_era();
     return Json::object();
   }
@@ -307,8 +307,8 @@ Json Requests::compute(const Json& request) {
   return coordinate(request);
 }
 
-void Requests::hear_of(const Deletions& deleted) {
-  spent_inputs_.note_deleted(deleted);
+void Requests::hear_of(const Deletions& deleted, std::uint64_t term) {
+  spent_inputs_.note_deleted(deleted, term);
   note_deletions(machine_.dir(), deleted);
 }
 
@@ -348,14 +348,16 @@ Json Requests::release(const Json& request) {
   }
   // A disk that is full must still say what it keeps.
   try {
-    if (request.contains("done") && request.at("boot") == machine_.self.boot) {
-      revoke_deletions(machine_.dir(), deleted_at_start_, request["done"], request.at("standing"));
+    if (request.contains("present") && request.at("boot") == machine_.self.boot) {
+      const Lives present = request["present"];
+      for (const std::string& life : present.each()) spent_inputs_.note_present(life, request.at("term"));
+      revoke_deletions(machine_.dir(), deleted_at_start_, present, request.at("standing"));
       const Deletions known = read_deletions(machine_.dir() / deletions_file);
       answer.update({{"knew_deleted", known.lives}, {"knew_superseded", known.superseded_results}});
     }
     if (request.contains("revived"))
       revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
-    if (request.contains("deleted")) hear_of(request["deleted"]);
+    if (request.contains("deleted")) hear_of(request["deleted"], request.at("term"));
     if (request.contains("remade"))
       revoke_deletions(machine_.dir(), {.old_results = request["remade"]}, {}, request["remade"]);
     if (request.contains("standing"))
@@ -486,6 +488,7 @@ Json Requests::keep(const Json& request) {
   const std::string job = request.at("job");
   const std::string life = noted_life(request.at("life"), request.value("upgrade", ""));
   const bool accepted = request.value("accepted", true);
+  spent_inputs_.note_present(request.at("life"), request.at("stamp").get<Stamp>().term);
   Names nameless;
   if (!accepted) note_unaccepted(machine_.dir(), job, life, blobs);
   const std::shared_ptr<void> ending(nullptr, [&](void*) {

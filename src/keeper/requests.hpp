@@ -48,7 +48,7 @@ class Requests {
   [[nodiscard]] Json serve_shelter(const Json& request);
   [[nodiscard]] Json keep(const Json& request);
   void await_clean_era();
-  void hear_of(const Deletions& deleted);
+  void hear_of(const Deletions& deleted, std::uint64_t term);
   [[nodiscard]] Json release(const Json& request);
   [[nodiscard]] Json forget(const Json& request);
   [[nodiscard]] Json coordinate(const Json& request);
@@ -68,7 +68,7 @@ class Requests {
   catalog::Service& catalog_;
   std::unique_ptr<Coordinator>& coordinator_;
   JoinRedirect join_redirect_{Tree::fan_out};
-  // A list of done jobs may be older than a deletion, but not than one from before this process.
+  // A list of jobs may be older than a deletion, but not than one from before this process.
   const Deletions deleted_at_start_ = read_deletions(machine_.dir() / deletions_file);
   SpentInputs spent_inputs_;
   Rekeying rekeying_{machine_};

@@ -38,6 +38,7 @@ void Repairer::advance() {
 }
 
 void Repairer::note_inherited(const Job& job) {
+  has_inherited_ = true;
   if (job.record().state == "done") untold_.add(job.record().life);
 }
 
@@ -165,7 +166,12 @@ std::uint64_t Repairer::count_fates() const {
 
 bool Repairer::is_telling_fates() {
   note_remade();
-  if (count_fates() == deleted_.count) return false;
+  const auto is_untold = [this](const auto& each) {
+    return each.second.state == "up" && !(told_.contains(each.first) && told_.at(each.first).knows_revived);
+  };
+  if (count_fates() == deleted_.count &&
+      !(has_inherited_ && std::ranges::any_of(leadership_.roster.entries(), is_untold)))
+    return false;
   release_files();
   return !asked_.empty();
 }
@@ -183,23 +189,20 @@ std::string Repairer::latest_deleted(const std::string& id) const {
   return found == deleted_.latest_lives.end() ? "" : found->second;
 }
 
-// A catalog that has gone back to before a job's deletion may finish that job again.
+// A catalog may have gone back to before a job's deletion.
 Lives Repairer::take_revived(Told& told) const {
-  Lives done;
-  std::erase_if(told.revived, [&](const auto& each) {
-    const auto& [life, id] = each;
-    if (deleted_.lives.contains(life) || !jobs_.contains(id)) return true;
-    if (jobs_.at(id)->record().state == "done") done.add(life);
-    return jobs_.at(id)->ended();
-  });
+  Lives revived;
+  for (const std::string& life : std::exchange(told.revived, {})) {
+    if (!deleted_.lives.contains(life)) revived.add(life);
+  }
   // A folder's word must not hide what the catalog lists as set aside. Earlier versions noted a superseded
   // job as deleted.
   for (const auto& [life, lost] : lost_) {
     if (!told.knew_deleted.contains(life) || !told.undeleted.insert(life).second) continue;
-    done.add(life);
+    revived.add(life);
     told.deletions = 0;  // so that it hears again which are superseded
   }
-  return done;
+  return revived;
 }
 
 const Job* Repairer::job_of(const Stray& stray) const {
@@ -354,10 +357,10 @@ Names Repairer::standing_results() const {
   return hashes;
 }
 
-Lives Repairer::done_lives() const {
+Lives Repairer::present_lives() const {
   Lives lives;
   for (const auto& [id, job] : jobs_) {
-    if (job->record().state == "done") lives.add(job->record().life);
+    if (!deleted_.lives.contains(job->record().life)) lives.add(job->record().life);
   }
   return lives;
 }
@@ -378,7 +381,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     if (told.boot != member.boot) told = {member.boot};
     if (!std::exchange(told.is_briefed, true)) {
       request["standing"] = standing_results();
-      request["done"] = done_lives();
+      request["present"] = present_lives();
     }
     if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
     if (std::exchange(told.deletions, count_fates()) != count_fates()) {
@@ -410,8 +413,11 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     // A catalog that has gone back may have a job and yet never have heard of its result.
     if (record.state == "done" || record.state == "cancelled") ended.add(record.life);
   }
-  for (const Json lives{
-           {"listed", listed}, {"settled", deleted_.lives}, {"ended", ended}, {"upgrade", deleted_.upgrade}};
+  for (const Json lives{{"listed", listed},
+                        {"settled", deleted_.lives},
+                        {"ended", ended},
+                        {"upgrade", deleted_.upgrade},
+                        {"term", leadership_.stamp.term}};
        Release & release : releases)
     release.request.update(lives);
   return releases;
@@ -435,9 +441,10 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
     told.knew_deleted = answer["knew_deleted"];
     once_superseded_.merge(answer.at("knew_superseded").get<std::set<std::string>>());
     for (const auto& [id, job] : jobs_) {
-      if (told.knew_deleted.contains(job->record().life)) told.revived[job->record().life] = id;
+      if (told.knew_deleted.contains(job->record().life)) told.revived.push_back(job->record().life);
     }
   }
+  told.knows_revived = told.revived.empty();
   if (!answer.contains("strays")) return;
   is_inventory_due_ = is_inventory_due_ || (!told.strays && !strays.empty());
   told.strays = std::move(strays);

@@ -63,11 +63,12 @@ class Repairer {
     std::string boot;
     std::uint64_t version = 0;
     std::uint64_t deletions = 0;
-    std::optional<std::vector<Stray>> strays;    // as it last answered
-    Lives knew_deleted;                          // before it had heard from this coordinator
-    std::map<std::string, std::string> revived;  // the ids of those that the catalog has, by life
-    std::set<std::string> undeleted;             // those that are set aside, once it has been told
-    bool is_briefed = false;                     // on the jobs that are done
+    std::optional<std::vector<Stray>> strays;  // as it last answered
+    Lives knew_deleted;                        // before it had heard from this coordinator
+    Names revived;                             // those that the catalog has, until it is told
+    std::set<std::string> undeleted;           // those that are set aside, once it has been told
+    bool is_briefed = false;                   // on the catalog's jobs
+    bool knows_revived = false;                // it has answered that, and what followed from it
   };
   // A job that the catalog lacks, and whose result remains.
   struct Lost {
@@ -82,7 +83,7 @@ class Repairer {
 
   [[nodiscard]] std::vector<Release> due_releases();
   [[nodiscard]] Names standing_results() const;
-  [[nodiscard]] Lives done_lives() const;
+  [[nodiscard]] Lives present_lives() const;
   [[nodiscard]] const Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
   [[nodiscard]] bool is_spent(const Stray& stray) const;
   [[nodiscard]] bool is_set_aside(const Stray& stray) const;
@@ -107,6 +108,7 @@ class Repairer {
   const Deletions& deleted_;
   Inventory& inventory_;
   bool is_inventory_due_ = false;
+  bool has_inherited_ = false;  // any job, which folders may know as deleted
   Lifetime lifetime_;
   std::optional<std::string> last_visited_ = "";  // none between rounds
   std::set<std::string> busy_;

@@ -23,3 +23,4 @@ troth_cluster_test(account_inventory -m unittest -v test_inventory.InventoryTest
 troth_cluster_test(account_past_names -m unittest -v test_pasts.NameTest)
 troth_cluster_test(account_past_files -m unittest -v test_pasts.FileTest)
 troth_cluster_test(account_stale_pages -m unittest -v test_stale_pages)
+troth_cluster_test(account_revivals test_revivals.py)
