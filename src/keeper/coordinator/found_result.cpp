@@ -1,6 +1,5 @@
 #include "keeper/coordinator/found_result.hpp"
 
-#include "folder/result_file.hpp"
 #include "folder/set_aside.hpp"
 #include "launch/mail.hpp"
 
@@ -29,32 +28,84 @@ std::string disagreement(const std::optional<ResultMail>& mail, Mailbox& mailbox
 }  // namespace
 
 std::optional<std::string> FoundResult::objection(const std::vector<Copy>& copies) {
-  if (std::exchange(is_reading_, true)) return objection_;
+  if (!std::exchange(is_reading_, true)) read(copies);
+  if (!objection_ && agrees_ && find_letters() && record_letters()) objection_ = judge();
+  return objection_;
+}
+
+void FoundResult::read(const std::vector<Copy>& copies) {
   const std::string& holder = copies.at(tries_++ % copies.size()).machine;
-  const auto read = [caller = leadership_.machine.caller, blob = result_.blob,
-                     address = leadership_.roster.find(holder)->report.member.address] {
+  const auto read_mail = [caller = leadership_.machine.caller, blob = result_.blob,
+                          address = leadership_.roster.find(holder)->report.member.address] {
     ResultReader reader(std::nullopt);
     if (!download(*caller.connect(address, usual_timeout), blob,
                   std::bind_front(&ResultReader::append, &reader)))
       throw NoCopy(blob.hash);
     return reader.publish({}).mail;
   };
-  const auto judge = lifetime_.bind([this](const std::optional<ResultMail>& mail) {
-    const std::string why = disagreement(mail, mailbox_);
-    objection_ = why.empty()
-                     ? ""
-                     : fmt::format(
-                           "the root's promise cannot be set: the job's program or an input is gone, and "
-                           "the result that it had before the catalog went back {}; that is set aside as {}",
-                           why, name_result(result_.job, "", result_.blob.hash));
+  const auto compare = lifetime_.bind([this] {
+    const std::string error = judge();
+    agrees_ = error.empty();
+    if (!agrees_) objection_ = error;
     leadership_.wake();
   });
   // Letters that were being written are recorded by then.
-  const auto on_read = [this, judge](const std::optional<ResultMail>& mail) {
-    leadership_.ledger.confirm([judge, mail] { judge(mail); });
+  const auto on_read = [this, compare](const std::optional<ResultMail>& mail) {
+    mail_ = mail;
+    leadership_.ledger.confirm(compare);
   };
-  lifetime_.offload(read, on_read, [this](const std::string&) { is_reading_ = false; });
-  return std::nullopt;
+  lifetime_.offload(read_mail, on_read, [this](const std::string&) { is_reading_ = false; });
+}
+
+std::string FoundResult::judge() const {
+  const std::string why = disagreement(mail_, mailbox_);
+  if (why.empty()) return "";
+  return fmt::format(
+      "the root's promise cannot be set: the job's program or an input is gone, and the result that it had "
+      "before the catalog went back {}; that is set aside as {}",
+      why, name_result(result_.job, "", result_.blob.hash));
+}
+
+bool FoundResult::find_letters() {
+  if (posts_) return true;
+  if (!mail_) return posts_.emplace().empty();
+  const Sighting sighting = leadership_.sight_result(result_.life, result_.blob.hash);
+  const bool is_final =
+      sighting.all_answered && sighting.are_annexes_read && leadership_.roster.any_suspect().empty();
+  std::map<std::pair<bool, std::string>, std::vector<Letter>> lots;  // by kind and holder
+  for (const bool is_emitted : {false, true}) {
+    for (const auto& [name, hash] : is_emitted ? mail_->emitted : mail_->sent) {
+      if (!mailbox_.named(is_emitted, name).empty()) continue;
+      if (const auto sound = sighting.sound_annexes.find(hash); sound != sighting.sound_annexes.end()) {
+        for (const std::string& holder : sighting.annexes.at(hash))
+          lots[{is_emitted, holder}].push_back({name, sound->second});
+      } else if (!is_final) {
+        return false;
+      }
+    }
+  }
+  posts_.emplace();
+  for (const auto& [lot, letters] : lots) {
+    for (std::size_t index = 0; index < letters.size(); ++index) {
+      if (index % max_letters_in_page == 0) posts_->push_back({lot.first, {}, lot.second});
+      posts_->back().letters.push_back(letters[index]);
+    }
+  }
+  return true;
+}
+
+// A letter that has been lost since it was seen costs only itself.
+bool FoundResult::record_letters() {
+  for (std::deque<Mailbox::Post>& posts = posts_.value(); !posts.empty(); posts.pop_front()) {
+    Mailbox::Post& post = posts.front();
+    std::erase_if(post.letters,
+                  [&](const Letter& each) { return !mailbox_.named(post.is_emitted, each.name).empty(); });
+    const Json standing = mailbox_.post(post, Mailbox::Door::open);
+    if (!standing.contains("missing") && standing.contains("waiting")) return false;
+    if (post.letters.size() < 2) continue;
+    for (const Letter& letter : post.letters) posts.push_back({post.is_emitted, {letter}, post.from});
+  }
+  return true;
 }
 
 }  // namespace troth::keeper

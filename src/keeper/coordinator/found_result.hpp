@@ -1,8 +1,11 @@
 // A result that machines keep for a job which a restored catalog has as unfinished. The job may since have
 // been sent other messages, so the result is read, and taken up only if it agrees with the catalog's mail.
-// For the loop's thread only.
+// The catalog first gets back the letters that the result names. For the loop's thread only.
 #pragma once
 
+#include <deque>
+
+#include "folder/result_file.hpp"
 #include "keeper/coordinator/mailbox.hpp"
 
 namespace troth::keeper {
@@ -16,15 +19,24 @@ class FoundResult {
         result_(std::move(result)),
         lifetime_(leadership.machine.loop) {}
 
-  // None until one of `copies` has been read. Then "", or the job's error.
+  // None until one of `copies` has been read, and its letters are recorded. Then "", or the job's error.
   [[nodiscard]] std::optional<std::string> objection(const std::vector<Copy>& copies);
   [[nodiscard]] std::uint64_t count_files() const { return result_.result_files; }
 
  private:
+  void read(const std::vector<Copy>& copies);
+  [[nodiscard]] std::string judge() const;
+  // These two return whether that is over.
+  [[nodiscard]] bool find_letters();
+  [[nodiscard]] bool record_letters();
+
   Leadership& leadership_;
   Mailbox& mailbox_;
   const Stray result_;
   Lifetime lifetime_;
+  bool agrees_ = false;
+  std::optional<ResultMail> mail_;
+  std::optional<std::deque<Mailbox::Post>> posts_;  // with each letter once for each of its holders
   std::optional<std::string> objection_;
   std::size_t tries_ = 0;
   bool is_reading_ = false;

@@ -17,6 +17,9 @@ struct Sighting {
   Names machines;  // that are up and have it
   bool all_answered = true;
   std::map<std::string, Names> annexes;  // the same machines for each of that life's, by hash
+  std::map<std::string, Blob>
+      sound_annexes;  // those that some machine has read, so that their sizes are sure
+  bool are_annexes_read = true;
 };
 
 struct Leadership {

@@ -330,7 +330,10 @@ Sighting Repairer::sight_result(const std::string& life, const std::string& hash
         if (is_known) found.emplace_back(name, stray);
         sighting.all_answered = sighting.all_answered && is_known;
       }
-      if (stray.is_annex && stray.life == life) sighting.annexes[stray.blob.hash].push_back(name);
+      if (!stray.is_annex || stray.life != life) continue;
+      sighting.annexes[stray.blob.hash].push_back(name);
+      if (stray.is_sound) sighting.sound_annexes[stray.blob.hash] = stray.blob;
+      sighting.are_annexes_read = sighting.are_annexes_read && stray.is_sound;
     }
   }
   const auto is_sighted = [&](const Blob& segment) { return sighting.annexes.contains(segment.hash); };
