@@ -73,7 +73,10 @@ class QueueTest(ClusterTest):
         self.up(3)
         blocker = self.submit_held()
         long_arguments = ("--say", "x" * 250_000)
-        replies = self.queue_copies(blocker, [f"j{number}" for number in range(300)], long_arguments)
+        self.queue_copies(blocker, ["j0"], long_arguments)
+        # Each client has enough to fill the cluster, however slow the others are.
+        replies = self.queue_copies(blocker, [f"j{number + 1}" for number in range(8 * 300)], long_arguments)
+        self.assertLess(len(self.status()["jobs"]), 294)
         self.assertTrue(all("is full" in reply["refused"] for reply in replies), replies[0].keys())
         self.queue_copies(blocker, [f"k{number}" for number in range(1000)], ("--say", "x" * 500))
         listed = [job["id"] for job in self.status()["jobs"]]
