@@ -71,10 +71,8 @@ void AttemptMail::on_messages(const Json& answer) {
     while (const auto asked = unsent_.extract(letter.name))
       fetches_.emplace_back(asked.mapped()).letter = letter;
   }
-  if (answer.at("count") <= sent_.size()) {
-    std::erase_if(untold_, [this](const Errand& each) { return sent_.contains(each.letter.name); });
-    tell("mail_unsent", std::exchange(untold_, {}));
-  }
+  std::erase_if(untold_, [this](const Errand& each) { return sent_.contains(each.letter.name); });
+  if (answer.at("count") <= sent_.size()) tell("mail_unsent", std::exchange(untold_, {}));
   is_watching_ = false;
   fetch_next();
   watch();

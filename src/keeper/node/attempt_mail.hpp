@@ -41,7 +41,7 @@ class AttemptMail {
   std::map<std::string, Letter> sent_;
   MessageMark mark_;  // of those
   std::multimap<std::string, Errand> unsent_;
-  std::vector<Errand> untold_;  // that they are unsent
+  std::vector<Errand> untold_;  // those of them that have not been told so
   std::string delay_;           // of the files
   std::optional<Instant> audit_began_;
   bool is_emitting_ = false;
