@@ -18,6 +18,9 @@ class CheckedFile {
 
   // Replaces it and syncs. Throws if the disk fails, and then the file may be old or new.
   void save(const json& contents) const;
+  // The same with a Reserve. What has outgrown that is compressed: jobs that wait for room add to their
+  // records at each attempt, but much the same each time.
+  void save(const json& contents, std::size_t growth) const;
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
@@ -44,8 +47,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Copy, layout, seat, table, damag
 // damage.
 class CopyFile {
  public:
-  CopyFile(const std::filesystem::path& path, const std::string& cluster_id)
-      : file_(path, cluster_id), spare_(path.string() + ".spare", cluster_id) {}
+  // `erasable` is as in Options.
+  CopyFile(const std::filesystem::path& path, const std::string& cluster_id, std::string erasable)
+      : file_(path, cluster_id),
+        spare_(path.string() + ".spare", cluster_id),
+        erasable_(std::move(erasable)) {}
 
   // As those of CheckedFile. The spare lacks at most a write that was never acknowledged.
   [[nodiscard]] std::optional<Copy> load() const;
@@ -54,12 +60,18 @@ class CopyFile {
   // Saves `copy` again unless the disk has it, sound. Returns whether it did.
   bool mend(const Copy& copy) const;
 
+  // Lets `copy` and its successors be saved in the room of `donor`, which nothing needs any more.
+  void make_room_for(const Copy& copy, const std::filesystem::path& donor) const;
+
   [[nodiscard]] bool exists() const;
   [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
 
  private:
+  [[nodiscard]] std::size_t growth_of(const Copy& copy) const;
+
   CheckedFile file_;
   CheckedFile spare_;
+  std::string erasable_;
 };
 
 }  // namespace troth::catalog

@@ -202,4 +202,18 @@ std::uint64_t last_applied_index(const std::filesystem::path& data_dir) try {
   return 0;
 }
 
+std::optional<Contents> read_stopped_member(const std::filesystem::path& data_dir, bool with_database,
+                                            bool may_be_bare) try {
+  const std::string file = with_database ? read_database(data_dir) : "";
+  History history = history_in({}, {});
+  if (const std::optional<Meta> meta = newest_meta(file)) {
+    Trees trees(file, meta->page_bytes);
+    Entries buckets = trees.read_tree(meta->top.root);
+    history = history_in(trees.read_bucket(buckets["key"]), trees.read_bucket(buckets["meta"]));
+  }
+  return apply_log(history, data_dir, may_be_bare);
+} catch (const std::out_of_range&) {
+  return std::nullopt;
+}
+
 }  // namespace troth::catalog

@@ -6,6 +6,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+
+#include "catalog/etcd_history.hpp"
 
 namespace troth::catalog {
 
@@ -15,5 +18,10 @@ namespace troth::catalog {
 
 // The index of the last entry of the log that the database reflects, or 0 if that cannot be read.
 [[nodiscard]] std::uint64_t last_applied_index(const std::filesystem::path& data_dir);
+
+// What etcd would read from the database and the whole log, or from the log alone. It writes nothing.
+// None if that cannot be told.
+[[nodiscard]] std::optional<Contents> read_stopped_member(const std::filesystem::path& data_dir,
+                                                          bool with_database, bool may_be_bare);
 
 }  // namespace troth::catalog

@@ -22,7 +22,11 @@ enum StepField : std::uint8_t { step_put = 2, step_deletion, step_transaction };
 enum WriteField : std::uint8_t { write_key = 1, write_value };
 
 struct State {
-  std::map<std::string_view, std::uint64_t> revisions;  // of the keys that are there
+  struct Pair {
+    std::uint64_t revision = 0;
+    std::string_view value;
+  };
+  std::map<std::string_view, Pair> pairs;
   std::string_view last_receipt;
   std::map<std::string_view, std::vector<std::string_view>> deletions;  // by receipt
 };
@@ -42,12 +46,12 @@ State replay(const History& history) {
       last = place;
     }
     if (change.is_deletion) {
-      require_sound(state.revisions.erase(key) > 0 || !is_recent);
+      require_sound(state.pairs.erase(key) > 0 || !is_recent);
       if (is_recent) state.deletions[state.last_receipt].push_back(key);
       continue;
     }
     require_sound(fields.number(change_revision) == change.revision);
-    state.revisions[key] = change.revision;
+    state.pairs[key] = {change.revision, fields.bytes(change_value)};
     if (change.place == 0) state.last_receipt = fields.bytes(change_value);
   }
   return state;
@@ -68,12 +72,31 @@ void check_shared_keys(const std::vector<Change>& changes, bool may_be_bare) {
   for (const std::string_view key : damaged) require_sound(counts[key] == 1);
 }
 
-bool allows(const State& state, std::string_view message) {
-  const Fields condition(message);
-  const auto found = state.revisions.find(condition.bytes(condition_key));
-  const std::uint64_t revision = found == state.revisions.end() ? 0 : found->second;
-  const std::uint64_t wanted = condition.number(condition_revision);
-  return condition.number(is_greater) != 0 ? revision > wanted : revision == wanted;
+bool allows(const State& state, const Fields& transaction) {
+  return std::ranges::all_of(transaction.repeated(conditions), [&](std::string_view message) {
+    const Fields condition(message);
+    const auto found = state.pairs.find(condition.bytes(condition_key));
+    const std::uint64_t revision = found == state.pairs.end() ? 0 : found->second.revision;
+    const std::uint64_t wanted = condition.number(condition_revision);
+    return condition.number(is_greater) != 0 ? revision > wanted : revision == wanted;
+  });
+}
+
+// Returns whether it changes anything, and so takes that revision.
+bool carry_out(State& state, const Fields& transaction, std::uint64_t revision) {
+  bool changes = false;
+  for (const std::string_view message :
+       transaction.repeated(allows(state, transaction) ? on_success : on_failure)) {
+    const Fields step(message);
+    if (const Fields put = step.message(step_put); !put.bytes(write_key).empty()) {
+      state.pairs[put.bytes(write_key)] = {revision, put.bytes(write_value)};
+      changes = true;
+    }
+    if (state.pairs.erase(step.message(step_deletion).bytes(write_key)) > 0 ||
+        carry_out(state, step.message(step_transaction), revision))
+      changes = true;
+  }
+  return changes;
 }
 
 std::string_view receipt_of(const Fields& inner, TransactionField branch) {
@@ -100,8 +123,7 @@ void check_against_log(const State& state, std::uint64_t applied, const std::fil
     }
     if (state.last_receipt == receipt || state.last_receipt == receipt_of(inner, on_failure)) {
       marks[index] = true;
-    } else if (std::ranges::all_of(outer.repeated(conditions),
-                                   [&](std::string_view each) { return allows(state, each); })) {
+    } else if (allows(state, outer)) {
       marks[index] = false;
     }
   });
@@ -130,6 +152,30 @@ std::set<std::string> keys_in(std::string_view entry) {
   }
   keys.erase("");
   return keys;
+}
+
+Contents apply_log(const History& history, const std::filesystem::path& data_dir, bool may_be_bare) {
+  std::map<std::uint64_t, std::string> requests;
+  for_each_request(data_dir, [&](std::uint64_t index, std::string_view request) {
+    requests.erase(requests.lower_bound(index), requests.end());
+    if (index > history.applied) requests[index] = request;
+  });
+  require_sound(history.applied + requests.size() ==
+                std::max(history.applied, read_log_position(data_dir).second));
+  State state = replay(history);
+  std::uint64_t revision =
+      std::max(history.compacted, history.changes.empty() ? 0 : history.changes.back().revision);
+  for (const auto& [index, request] : requests) {
+    if (carry_out(state, Fields(request).message(request_transaction), revision + 1)) ++revision;
+  }
+  Contents contents;
+  for (const auto& [key, pair] : state.pairs) {
+    Record record{std::string(key), std::string(pair.value), pair.revision};
+    const std::optional<std::string> value = strip_checksum(record.key, record.value, may_be_bare);
+    if (value) record.value = *value;
+    (value ? contents.sound : contents.damaged).push_back(std::move(record));
+  }
+  return contents;
 }
 
 void check_history(const History& history, const std::filesystem::path& data_dir, bool may_be_bare) {

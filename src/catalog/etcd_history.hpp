@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/store.hpp"
+
 namespace troth::catalog {
 
 struct Change {
@@ -31,6 +33,16 @@ void check_history(const History& history, const std::filesystem::path& data_dir
 
 // The same, unless `holds`.
 void require_sound(bool holds);
+
+// All of a member's keys, with etcd's revisions as versions.
+struct Contents {
+  std::vector<Record> sound;
+  std::vector<Record> damaged;  // as they are stored
+};
+
+// What etcd would have once it had applied the rest of its log. Throws as check_history() does.
+[[nodiscard]] Contents apply_log(const History& history, const std::filesystem::path& data_dir,
+                                 bool may_be_bare);
 
 // The keys that an entry of the log writes or deletes if its conditions hold.
 [[nodiscard]] std::set<std::string> keys_in(std::string_view entry);

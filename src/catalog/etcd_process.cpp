@@ -181,7 +181,8 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
   return std::move(*recovered);
 }
 
-std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, bool with_database) const {
+std::optional<Contents> EtcdLauncher::read_with_etcd(const Copy& copy, Network& network,
+                                                     bool with_database) const {
   const BoundPort client(Options{});
   const BoundPort peer(Options{});
   client.lend();
@@ -190,25 +191,39 @@ std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, 
   fs::remove_all(data_dir(reader.seat));
   copy_with_whole_log(data_dir(copy.seat), data_dir(reader.seat),
                       with_database ? last_applied_index(data_dir(copy.seat)) : 0);
-  Copy recovered{.seat = copy.seat};
   if (!with_database) fs::remove_all(data_dir(reader.seat) / "member/snap");
   const auto process = run(reader, {"--initial-cluster=reader=https://" + reader.peer, "--force-new-cluster",
                                     "--heartbeat-interval=10", "--election-timeout=100"});
-  const std::string era = copy.layout.token + "/";
+  Contents contents;
   // Every key is read, since damage may have moved one out of the era's.
   const EtcdStore::Place place{
       .endpoints =
           [&](bool) { return process->running() ? std::vector{reader.client} : std::vector<std::string>{}; },
       .may_be_bare = !copy.checksummed,
-      .set_aside =
-          [&](Record record) {
-            record.version += copy.layout.version_base();
-            if (!record.key.starts_with(era + "receipts/")) recovered.damaged.push_back(std::move(record));
-          }};
-  const Listing everything = EtcdStore(network, place).list("", recovery_limit);
+      .set_aside = [&](Record record) { contents.damaged.push_back(std::move(record)); }};
+  Listing everything = EtcdStore(network, place).list("", recovery_limit);
   if (everything.status != Status::ok) return std::nullopt;
+  contents.sound = std::move(everything.records);
+  return contents;
+}
 
-  for (Record record : everything.records) {
+std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, bool with_database) const {
+  std::optional<Contents> contents;
+  try {
+    contents = read_with_etcd(copy, network, with_database);
+  } catch (const std::runtime_error&) {
+    if (!is_full()) throw;
+  }
+  if (!contents && is_full())
+    contents = read_stopped_member(data_dir(copy.seat), with_database, !copy.checksummed);
+  if (!contents) return std::nullopt;
+  Copy recovered{.seat = copy.seat};
+  const std::string era = copy.layout.token + "/";
+  for (Record& record : contents->damaged) {
+    record.version += copy.layout.version_base();
+    if (!record.key.starts_with(era + "receipts/")) recovered.damaged.push_back(std::move(record));
+  }
+  for (Record& record : contents->sound) {
     if (!record.key.starts_with(era)) continue;
     record.key.erase(0, era.size());
     recovered.last_write = std::max(recovered.last_write, record.version);  // each leaves a receipt
@@ -222,6 +237,16 @@ std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, 
   if (recovered.layout.era == 0 && !recovered.damaged.empty())
     throw std::runtime_error("etcd's database is damaged");
   return recovered.layout.era == 0 ? copy : recovered;  // without a layout, the era never opened
+}
+
+std::vector<fs::path> EtcdLauncher::log_files(std::string_view extension) const {
+  std::vector<fs::path> files;
+  for (const fs::path& entry : keeper::list_folder(dir_)) {
+    for (const fs::path& file : keeper::list_folder(entry / "member/wal")) {
+      if (file.extension() == extension) files.push_back(file);
+    }
+  }
+  return files;
 }
 
 void EtcdLauncher::keep_only(const std::string& seat) const {

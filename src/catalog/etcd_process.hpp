@@ -9,6 +9,7 @@
 
 #include "catalog/child_process.hpp"
 #include "catalog/copy.hpp"
+#include "catalog/etcd_history.hpp"
 #include "catalog/etcd_store.hpp"
 #include "catalog/service.hpp"
 
@@ -61,14 +62,19 @@ class EtcdLauncher {
   // but damaged records are only listed.
   [[nodiscard]] Copy recover(const Copy& copy, Network& network) const;
 
+  // Those with that extension, among the logs of all seats.
+  [[nodiscard]] std::vector<std::filesystem::path> log_files(std::string_view extension) const;
+
   // Deletes the folders of every other seat.
   void keep_only(const std::string& seat) const;
 
  private:
   // Of the program. It is asked again once it has been replaced, as by an upgrade under a running keeper.
   [[nodiscard]] std::string version() const;
-  // None if etcd fails.
+  // These give none if that fails. The first has etcd read the copy, unless there is no room for that.
   [[nodiscard]] std::optional<Copy> read_back(const Copy& copy, Network& network, bool with_database) const;
+  [[nodiscard]] std::optional<Contents> read_with_etcd(const Copy& copy, Network& network,
+                                                       bool with_database) const;
   [[nodiscard]] std::unique_ptr<ChildProcess> run(const Holder& own, std::vector<std::string> flags) const;
 
   std::string program_;

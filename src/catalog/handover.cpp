@@ -287,6 +287,19 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
   return fetched;
 }
 
+// Whether the first two are to keep the records, since too few can run etcd. Unless they are most of the
+// voters, each must have the records already, from an era that could not open.
+bool goes_back_to_files(const std::vector<Inventory>& sealed, const Copy& newest) {
+  if (sealed.size() < min_etcd_members ||
+      2 * std::ranges::count(sealed, true, &Inventory::has_etcd) > std::ssize(sealed))
+    return false;
+  return sealed.size() == min_etcd_members ||
+         (newest.layout.revision == 0 &&
+          std::all_of(sealed.begin(), sealed.begin() + 2, [&](const Inventory& each) {
+            return each.era != 0 && each.layout.token == newest.layout.token;
+          }));
+}
+
 }  // namespace
 
 std::vector<Holder> choose_newcomers(const std::vector<View>& staying, const std::vector<View>& candidates) {
@@ -320,9 +333,11 @@ Layout hand_over(const Handover& plan, Peers& peers) {
 
   std::vector<Holder> staying = offers_in(sealed);
   std::erase_if(staying, [&](const Holder& holder) { return holder.machine == plan.leaving; });
-  if (joining.empty() && sealed.size() == min_etcd_members &&
-      std::ranges::count(sealed, true, &Inventory::has_etcd) < 2)
-    staying.pop_back();
+  std::vector<Holder> left_out;
+  if (joining.empty() && goes_back_to_files(sealed, newest)) {
+    left_out.assign(staying.begin() + 2, staying.end());
+    staying.resize(2);
+  }
   Layout next{.era = last_era + 1,
               .token = security::random_hex(8),
               .holders = staying,
@@ -362,6 +377,12 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     table.apply(writes);
   const json found{{"layout", next}, {"table", table}};
   const Duration limit = step_limit + time_to_send(encode(found).size() * next.holders.size());
+  if (left_out.size() > 1) {
+    // Or they could forget the two, and go on beside them as the same cluster.
+    demand_of_all(peers, {staying.back()}, "found", found, limit);
+    staying.pop_back();
+    demand_of_all(peers, left_out, "update_notebook", nullptr);
+  }
   demand_of_all(peers, staying, "found", found, limit);
   demand_of_all(peers, offers_in(joining), "found", found, limit);
   for (const Holder& holder : offers_in(sealed)) {

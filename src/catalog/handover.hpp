@@ -8,7 +8,7 @@
 // The old voters all stay on, so a later handover that starts from the old layout meets one that knows of the
 // new. Two handovers at once are safe, since a machine obeys only the last to seal it, and an era opens only
 // with most of the old voters. A voter is left out only on the way to files, which open only with both
-// holders: one of three if too few can run etcd, or a mirror that is leaving or whose disk is full.
+// holders: all but the first two if too few can run etcd, or a mirror that is leaving or whose disk is full.
 #pragma once
 
 #include "catalog/peers.hpp"

@@ -5,6 +5,7 @@ namespace {
 
 // A large cluster's contacts keep arriving for a while, and need not cost a sync each.
 constexpr Duration contacts_interval = 500ms;
+constexpr std::size_t page_growth = 2 << 10;
 
 }  // namespace
 
@@ -30,7 +31,7 @@ void Notebook::update(Page page) {
     page_ = std::move(page);
   };
   try {
-    file_.save(page);
+    file_.save(page, page_growth);
   } catch (...) {
     finish(false);
     throw;

@@ -25,7 +25,7 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
     : options_(options),
       network_(network),
       peers_(peers),
-      file_(options.dir / "records", credentials.cluster_id()),
+      file_(options.dir / "records", credentials.cluster_id(), options.erasable),
       offers_file_(options.dir / "offers", credentials.cluster_id()),
       launcher_(credentials, options),
       client_port_(options),
@@ -138,6 +138,7 @@ void Replica::dismiss(const std::string& offer) {
 void Replica::drop() {
   mend_ = nullptr;
   if (std::filesystem::remove(path())) sync_name(path());
+  Reserve(path(), 0).release();
 }
 
 std::set<std::string> Replica::note_unused_offer() {
@@ -293,7 +294,10 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
   std::shared_ptr<FileSeat> files;
   try {
     mend_ = nullptr;
+    // On a full disk, only the files of the last etcd have room for the records.
+    for (const auto& unused : launcher_.log_files(".tmp")) file_.make_room_for(copy, unused);
     file_.save(copy);
+    for (const auto& superseded : launcher_.log_files(".wal")) file_.make_room_for(copy, superseded);
     if (std::filesystem::remove(offers_file_.path())) sync_name(path());
     failed_recoveries_ = 0;
     if (layout.etcd) {

@@ -1,49 +1,121 @@
 #include "catalog/reserve.hpp"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
-#include <algorithm>
-#include <memory>
+#include <array>
 
 #include "base/whole_file.hpp"
 
 namespace troth::catalog {
 namespace {
 
-constexpr off_t reserve_step = 4 << 10;
-constexpr off_t records_growth = 32 << 10;
+namespace fs = std::filesystem;
+
 constexpr off_t database_growth = 4 << 20;
 
-// In steps, since a request that does not fit may get nothing.
-void fill_reserve(const std::filesystem::path& reserve, const std::filesystem::path& file) try {
-  const OpenFile room(reserve, O_RDWR | O_CREAT);
-  const auto needed = static_cast<off_t>(std::filesystem::file_size(file));
-  const auto held = static_cast<off_t>(std::filesystem::file_size(reserve));
-  const off_t wanted = needed + records_growth;
-  if (held > wanted + reserve_step) std::filesystem::resize_file(reserve, wanted);
-  off_t bytes = std::max(needed, held + reserve_step);
-  while (bytes <= wanted && ::posix_fallocate(room.descriptor(), 0, bytes) == 0) bytes += reserve_step;
+// None if the file has another name, as in a backup of hard links, which must not change.
+std::size_t room_in(const fs::path& file) {
+  struct stat state {};
+  const bool is_own = ::lstat(file.c_str(), &state) == 0 && S_ISREG(state.st_mode) && state.st_nlink == 1;
+  return is_own ? static_cast<std::size_t>(state.st_size) : 0;
+}
+
+// The larger first.
+std::array<fs::path, 2> slots_of(const fs::path& file) {
+  const std::string stem = file.parent_path() / ("reserve-" + file.filename().string());
+  std::array<fs::path, 2> slots{stem + ".0", stem + ".1"};
+  if (room_in(slots[0]) < room_in(slots[1])) std::swap(slots[0], slots[1]);
+  return slots;
+}
+
+bool allocate(const fs::path& slot, std::size_t bytes) {
+  return ::posix_fallocate(OpenFile(slot, O_RDWR | O_CREAT).descriptor(), 0, static_cast<off_t>(bytes)) == 0;
+}
+
+// So that what was deleted does not stay on the disk.
+void blank(const fs::path& slot) try {
+  if (const std::size_t bytes = room_in(slot); bytes > 0)
+    OpenFile(slot, O_WRONLY).write_all(std::string(bytes, '\0'));
 } catch (const std::system_error&) {
-  return;  // the write itself has succeeded
+  fs::remove(slot);
 }
 
 }  // namespace
 
-void replace_with_reserve(const std::filesystem::path& file, const std::function<void()>& replace) {
-  const std::filesystem::path reserve = file.parent_path() / "reserve";
-  const std::shared_ptr<void> ending(nullptr, [&](void*) { fill_reserve(reserve, file); });
-  try {
-    replace();
-  } catch (const std::system_error& failure) {
-    const int cause = failure.code().value();
-    if ((cause != ENOSPC && cause != EDQUOT) || !std::filesystem::remove(reserve)) throw;
-    replace();
-  }
+bool fits(const std::function<void()>& write) try {
+  write();
+  return true;
+} catch (const std::system_error& failure) {
+  if (failure.code().value() != ENOSPC && failure.code().value() != EDQUOT) throw;
+  return false;
 }
 
-void reserve_for_database(const std::filesystem::path& data_dir) try {
-  const std::filesystem::path database = data_dir / "member/snap/db";
-  const off_t bytes = static_cast<off_t>(std::filesystem::file_size(database)) + database_growth;
+// Returns whether both slots have all their room.
+bool Reserve::fill(std::size_t bytes) const try {
+  bool is_whole = true;
+  for (const fs::path& slot : slots_of(file_)) {
+    const std::size_t held = room_in(slot);
+    if (held == 0) fs::remove(slot);
+    if (held > bytes + growth_) fs::resize_file(slot, bytes + growth_);
+    if (allocate(slot, bytes + growth_)) continue;
+    is_whole = false;
+    allocate(slot, bytes);
+  }
+  return is_whole;
+} catch (const std::system_error&) {
+  return false;
+}
+
+void Reserve::refill() const {
+  std::error_code missing;
+  const std::uintmax_t bytes = fs::file_size(file_, missing);
+  (void)fill(missing ? 0 : bytes);
+}
+
+void Reserve::release() const {
+  for (const fs::path& slot : slots_of(file_)) fs::remove(slot);
+}
+
+// With room, a new file is better: whoever is reading the old one, as for a backup, gets all of it.
+void Reserve::replace(const std::string& text, const Seal& seal) const {
+  const std::string contents = seal(text);
+  const auto write_anew = [&] { replace_whole_file(file_, contents); };
+  if (fill(contents.size()) && fits(write_anew)) return;
+  const std::array<fs::path, 2> slots = slots_of(file_);
+  const std::size_t room = room_in(slots[0]);
+  if (room < contents.size()) return write_anew();
+  const auto write_over = [&] {
+    sync_name(file_);  // or after a power loss the slot could be the file again
+    const OpenFile slot(slots[0], O_WRONLY);
+    slot.write_all(seal(text + std::string(room - contents.size(), ' ')));
+    slot.sync();
+  };
+  fs::remove(file_.string() + ".new");
+  if (!fits(write_over)) {  // the file system copies on write
+    release();
+    return write_anew();
+  }
+  if (std::error_code no_links; room_in(file_) > room_in(slots[1])) {
+    fs::remove(slots[1]);
+    fs::create_hard_link(file_, slots[1], no_links);
+  }
+  fs::rename(slots[0], file_);
+  sync_name(file_);
+  blank(slots[1]);
+}
+
+void Reserve::adopt(const fs::path& donor, std::size_t bytes) const {
+  const fs::path slot = slots_of(file_)[1];
+  if (room_in(slot) >= bytes + growth_ || room_in(donor) < bytes + growth_) return;
+  fs::rename(donor, slot);
+  fs::resize_file(slot, bytes + growth_);
+  blank(slot);
+}
+
+void reserve_for_database(const fs::path& data_dir) try {
+  const fs::path database = data_dir / "member/snap/db";
+  const off_t bytes = static_cast<off_t>(fs::file_size(database)) + database_growth;
   (void)::fallocate(OpenFile(database, O_WRONLY).descriptor(), FALLOC_FL_KEEP_SIZE, 0, bytes);
 } catch (const std::system_error&) {
   return;  // etcd has yet to make it

@@ -75,6 +75,8 @@ struct Options {
   std::function<std::string(const std::vector<Record>&, const std::vector<std::string>& lost)> objection;
   // Optional. Sums up what must not be lost of those records, and may throw. By default that is all of them.
   std::function<std::string(const std::vector<Record>&)> digest;
+  // Optional. While a key begins with this, the files keep room for any transaction on a full disk.
+  std::string erasable;
   // Optional. What to change in those records before a new era is founded on them, and may throw.
   std::function<std::vector<Write>(const std::vector<Record>&)> tidy;
 };

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <mutex>
 
+#include "catalog/reserve.hpp"
 #include "control/loop.hpp"
 #include "folder/blob_store.hpp"
 #include "folder/config.hpp"
@@ -20,6 +21,7 @@ constexpr const char* provisional_folder = "provisional-results";
 constexpr const char* owners_folder = "owners";
 constexpr char unaccepted_mark = '?';  // after a life
 constexpr char upgrade_mark = '@';
+constexpr std::size_t deletions_growth = 64 << 10;
 
 std::string with_checksum(const std::string& line) {
   Checksum checksum;
@@ -101,7 +103,9 @@ void change_deletions(const fs::path& dir, const std::function<void(Deletions&)>
   Deletions all = read_deletions(dir / deletions_file);
   const Json before = all;
   change(all);
-  if (Json(all) != before) replace_whole_file(dir / deletions_file, with_checksum(to_text(all)));
+  const catalog::Reserve reserve(dir / deletions_file, deletions_growth);
+  if (Json(all) != before) reserve.replace(to_text(all), with_checksum);
+  reserve.refill();
 }
 
 bool is_kept(const fs::path& dir, const std::string& name) {
@@ -232,6 +236,10 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
   // A lone machine has two files of a result's name.
   std::ranges::set_difference(absent, staying, std::inserter(sorting.spent, sorting.spent.end()));
   return sorting;
+}
+
+void reserve_for_deletions(const fs::path& dir) {
+  run_logged([&] { change_deletions(dir, [](Deletions&) {}); });
 }
 
 void note_deletions(const fs::path& dir, const Deletions& deleted) {

@@ -78,6 +78,9 @@ struct Sorting {
 [[nodiscard]] Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files,
                                 const Evidence& evidence);
 
+// So that note_deletions() works on a full disk.
+void reserve_for_deletions(const fs::path& dir);
+
 // Removes those jobs' logs from `dir`, and adds them to its deletions_file. May be repeated, in any order.
 void note_deletions(const fs::path& dir, const Deletions& deleted);
 

@@ -94,6 +94,7 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
             return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost, machine);
           },
       .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); },
+      .erasable = std::string(job_prefix),
       .tidy = forget_ended_jobs_values};
 }
 
@@ -197,6 +198,7 @@ class Keeper {
     machine_.janitor.post([this] {
       try {
         replace_file(machine_.dir() / address_file, machine_.self.address + "\n");
+        reserve_for_deletions(machine_.dir());
       } catch (const std::runtime_error&) {
         machine_.loop.post([this] { machine_.loop.after(tick_period, [this] { publish_address(); }); });
       }

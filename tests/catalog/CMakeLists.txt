@@ -13,7 +13,8 @@ foreach(suite IN ITEMS databases files etcd.WithAQuorum etcd.WithoutAQuorum fork
 endforeach()
 
 troth_cluster_test(catalog_slow_link test_slow_link.py)
-set_property(TEST catalog_slow_link APPEND PROPERTY ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
-troth_cluster_test(catalog_full_disks test_full_disks.py FullDisks)
+troth_cluster_test(catalog_reserves test_reserves.py)
+set_property(TEST catalog_slow_link catalog_reserves APPEND PROPERTY ENVIRONMENT CATALOG_MACHINE=$<TARGET_FILE:catalog_machine>)
+troth_cluster_test(catalog_full_disks test_full_disks.py FullDisks FillingDisks)
 troth_cluster_test(catalog_partial_cuts test_partial_cuts.py PartialCuts)
 troth_cluster_test(catalog_advice test_advice.py)

@@ -43,15 +43,6 @@ class OneMachine(ClusterTest):
         only.start("create")
         self.assert_stalled(only, "damaged")
 
-    def test_a_write_that_the_disk_refuses_is_not_acknowledged(self) -> None:
-        (only,) = self.start_cluster(1)
-        (only.dir / "records.new").symlink_to("/dev/full")
-        self.assertEqual(only.commit({}, {"job 1": ""}, 1)["status"], Status.UNKNOWN)
-        self.assertIn("No space left", only.health()["problem"])
-        (only.dir / "records.new").unlink()
-        only.put("job 2")
-        self.assertEqual((only.keys(), only.health()["problem"]), ({"job 0", "job 2"}, ""))
-
 
 class TwoMachines(ClusterTest):
     def test_either_may_return_with_any_disk(self) -> None:

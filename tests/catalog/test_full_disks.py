@@ -1,10 +1,13 @@
 """Disks that other files have filled under a running catalog."""
 
+import shutil
 import subprocess
 import time
 import unittest
 
-from isolation import isolate
+from filler import filling
+from harness import eventually
+from isolation import isolate, shell
 from test_isolated import IsolatedCase
 
 
@@ -35,6 +38,47 @@ class FullDisks(IsolatedCase):
 
     def test_so_it_can_in_etcd(self) -> None:
         self.assert_deletes(3, "etcd")
+
+
+class FillingDisks(IsolatedCase):
+    """Another program takes every block as soon as it is free."""
+
+    def assert_deletes(self, machines: int) -> None:
+        self.up_apart(machines, "200m")
+        jobs = [self.submit("x" * 20_000) for _ in range(4)]
+        for job in jobs:
+            self.wait(job)
+        with filling(*map(self.folder, self.names)):
+            for job in jobs:
+                self.assertEqual(self.attempt("delete", "--dir", self.dir, job), (0, "", ""))
+            self.assertEqual(self.status()["jobs"], [])
+            eventually("their files have gone", lambda: not list(self.dir.glob("machines/*/kept/*/*")))
+
+    def test_jobs_are_deleted_on_one_machine(self) -> None:
+        self.assert_deletes(1)
+
+    def test_so_they_are_on_two(self) -> None:
+        self.assert_deletes(2)
+
+    def test_so_they_are_in_etcd(self) -> None:
+        self.assert_deletes(3)
+
+    def test_the_catalog_opens_after_a_restart_on_nearly_full_disks(self) -> None:
+        folders = [self.folder(f"m{index}") for index in range(3)]
+        for folder in folders:
+            folder.mkdir(parents=True)
+            shell(f"mount -t tmpfs -o size=200m disk {folder}")
+            self.addCleanup(shell, f"umount --lazy {folder}")
+        self.up(3)
+        self.wait(job := self.submit())
+        self.assertEqual(self.status()["catalog"]["backend"], "etcd")
+        self.troth("down")
+        for folder in folders:
+            ballast = shutil.disk_usage(folder).free - (64 << 10)
+            subprocess.run(["fallocate", "--length", str(ballast), folder / "other"], check=True)
+            self.succeed("keeper", "--dir", folder, "--detach")
+        self.troth("ready", "--machines", 3)
+        self.troth("delete", job)
 
 
 if __name__ == "__main__":
