@@ -26,7 +26,6 @@ Comparing positions would also stall a cluster for one old disk, since a write t
 | Limit | What it would take |
 |---|---|
 | Two clusters of 0.2.0 with `--ports` can be confused, and such a holder with no files stays out | Comparing the stray's stopped catalog with the running one. That needs an etcd to read it before the keeper has joined, and settles nothing if they have no job in common. |
-| `delete` after holders restart on disks that other files fill | 160 MiB reserved on each, for etcd to read the old log and begin a new one |
 | A link that turns lossy is not always left out in 25 s, and a job beside a thin coordinator can take a minute | Fewer or shorter [checks](bugs/thin-links-stall.md), which would put out more sound machines. In 16 runs of 16 on a loaded host, the lossy one was left out in time. |
 
 ## `rekey` against a thief who has a listed address

@@ -8,4 +8,4 @@
 - **Weighed.** Writing over the last file but one would leave no moment in which another program can take the room. It would also keep deleted records on the disk, and change backups that are made of hard links.
 - **Cost.** That room, and a few system calls for each write to the files.
 - **What failed.** With 256 KiB, an empty catalog took more room than tests allow it.
-- **Left.** Records that grow by over 32 KiB while the disk is full use the reserve up. A holder that restarts on a full disk still waits for room to start etcd in. A file system that copies on write may not honour the reserve.
+- **Left.** [Another program could take the reserve](reserve-lost-to-another-writer.md), and [a restart waited for room](restart-on-full-disks.md). A file system that copies on write may not honour the reserve.

@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr off_t database_growth = 4 << 20;
+constexpr std::size_t spare_bytes = 1 << 10;  // so that a size which wavers gives back no block
 
 // None if the file has another name, as in a backup of hard links, which must not change.
 std::size_t room_in(const fs::path& file) {
@@ -21,10 +22,13 @@ std::size_t room_in(const fs::path& file) {
   return is_own ? static_cast<std::size_t>(state.st_size) : 0;
 }
 
+fs::path slot_name(const fs::path& file, const char* ending) {
+  return file.parent_path() / ("reserve-" + file.filename().string() + "." + ending);
+}
+
 // The larger first.
 std::array<fs::path, 2> slots_of(const fs::path& file) {
-  const std::string stem = file.parent_path() / ("reserve-" + file.filename().string());
-  std::array<fs::path, 2> slots{stem + ".0", stem + ".1"};
+  std::array slots{slot_name(file, "0"), slot_name(file, "1")};
   if (room_in(slots[0]) < room_in(slots[1])) std::swap(slots[0], slots[1]);
   return slots;
 }
@@ -53,11 +57,12 @@ bool fits(const std::function<void()>& write) try {
 
 // Returns whether both slots have all their room.
 bool Reserve::fill(std::size_t bytes) const try {
+  fs::remove(slot_name(file_, "old"));  // which a crash may have left
   bool is_whole = true;
   for (const fs::path& slot : slots_of(file_)) {
     const std::size_t held = room_in(slot);
     if (held == 0) fs::remove(slot);
-    if (held > bytes + growth_) fs::resize_file(slot, bytes + growth_);
+    if (held > bytes + growth_ + spare_bytes) fs::resize_file(slot, bytes + growth_);
     if (allocate(slot, bytes + growth_)) continue;
     is_whole = false;
     allocate(slot, bytes);
@@ -96,13 +101,13 @@ void Reserve::replace(const std::string& text, const Seal& seal) const {
     release();
     return write_anew();
   }
-  if (std::error_code no_links; room_in(file_) > room_in(slots[1])) {
-    fs::remove(slots[1]);
-    fs::create_hard_link(file_, slots[1], no_links);
-  }
+  // Not all file systems can exchange two names.
+  std::error_code no_old_file;
+  fs::create_hard_link(file_, slot_name(file_, "old"), no_old_file);
   fs::rename(slots[0], file_);
   sync_name(file_);
-  blank(slots[1]);
+  fs::rename(slot_name(file_, "old"), slots[0], no_old_file);
+  blank(slots[0]);
 }
 
 void Reserve::adopt(const fs::path& donor, std::size_t bytes) const {

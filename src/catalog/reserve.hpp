@@ -2,8 +2,7 @@
 //
 // Invariant: no block that a later write needs is ever given back, since another program could take it first.
 // A file has two *slots* beside it. On a full disk its new contents are written over one, which then takes
-// its name, and the file that it replaces becomes a slot. With two, the file that had no room to grow drops
-// out.
+// its name, and the file that it replaces becomes a slot. The first such has no room to grow, hence two.
 #pragma once
 
 #include <filesystem>
