@@ -49,7 +49,6 @@ template <class T, Integrals integrals = Integrals::operator_itself>
 struct Layer {
   using Scalar = T;
   static constexpr bool smooth = true;
-  static constexpr bool scale_free = true;
 
   Geometry geometry;
   double wavenumber = 0;

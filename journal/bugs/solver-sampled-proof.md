@@ -11,7 +11,7 @@ Its proof reads every entry too.
 
 Each bound also came from 16 probes, and was too low with a chance of 1e-5. With 32 that is 2e-14. No such failure was ever seen, so no test shows it.
 
-**Limit.** A file that an earlier release saved for a smooth kernel has only the old fingerprint. Its solves are checked against every entry all the same.
+**Limit.** A file that an earlier release saved for a smooth kernel has only the old fingerprint. Its factors are now [tried on every row](solver-old-fingerprints.md).
 
 **Tests.** `declared_test.py`.
 

@@ -3,6 +3,7 @@
 
 #include "hmatrix/solver/factorization.hpp"
 #include "hmatrix/solver/fingerprint.hpp"
+#include "hmatrix/solver/fit.hpp"
 
 namespace hmatrix {
 
@@ -105,6 +106,10 @@ class Archive {
     return {lu, name + ": the factors are damaged or cut short"};
   }
 
+  static Loaded<Op> foreign(const Factorization<Op>& lu, const std::string& name) {
+    return {lu, name + ": these factors are of another matrix, or were made with other settings"};
+  }
+
   static troth::future<Loaded<Op>> read_header(const Factorization<Op>& lu, const std::string& name,
                                                const Bytes& start) {
     const auto header = records::unpack_header(start);
@@ -115,17 +120,29 @@ class Archive {
 
   static troth::future<Loaded<Op>> read_index(const Factorization<Op>& lu, const std::string& name,
                                               const records::Header& header, Match match) {
-    if (match == Match::none)
-      return troth::ready(
-          Loaded<Op>{lu, name + ": these factors are of another matrix, or were made with other settings"});
+    if (match == Match::none) return troth::ready(foreign(lu, name));
     // Those were made from squares that left a double's range.
     if (match == Match::unscaled) return troth::ready(Loaded<Op>{factor(lu.matrix, lu.accuracy)});
     const bool real_parts = match == Match::as_complex;
     if (header.records > (troth::input_size(name) - sizeof header) / sizeof(records::Entry))
       return troth::ready(damaged(lu, name));
-    return troth::spawn<load_blocks>(
-        lu, name, header, real_parts,
-        troth::input(name, sizeof header, header.records * sizeof(records::Entry)));
+    auto loaded =
+        troth::spawn<load_blocks>(lu, name, header, real_parts,
+                                  troth::input(name, sizeof header, header.records * sizeof(records::Entry)));
+    // Entries that follow from a geometry are fixed by the part that was hashed, which places every cell.
+    if constexpr (!has_identity<Op>) {
+      if (match != Match::same) return troth::spawn<check_fit>(name, loaded);
+    }
+    return loaded;
+  }
+
+  static troth::future<Loaded<Op>> check_fit(const std::string& name, const Loaded<Op>& loaded) {
+    if (!loaded.refusal.empty()) return troth::ready(loaded);
+    return troth::spawn<if_fitting>(loaded.lu, name, Fit<Op>::holds(loaded.lu));
+  }
+
+  static Loaded<Op> if_fitting(const Factorization<Op>& lu, const std::string& name, bool fits) {
+    return fits ? Loaded<Op>{lu} : foreign(lu, name);
   }
 
   // How far a walk down the tree has come in the file.

@@ -84,13 +84,9 @@ concept Operator = requires(const Op& op, Block block, std::uint32_t row) {
 template <class Op>
 inline constexpr bool is_smooth = requires { requires Op::smooth; };
 
-// An operator that is also `scale_free` falls off as a power of the distance, so no entry of a far block
-// stands out but on its rough lines. And identity() is a hash of all that its entries follow from.
+// An operator's identity() is a hash of all that its entries follow from, which spares reading them.
 template <class Op>
-inline constexpr bool is_scale_free = requires(const Op& op) {
-  requires Op::scale_free;
-  op.identity();
-};
+inline constexpr bool has_identity = requires(const Op& op) { op.identity(); };
 
 template <Operator Op>
 struct Policy : Arithmetic<typename Op::Scalar> {

@@ -125,15 +125,11 @@ struct FinerFactors {
   static constexpr double finest = Settings::tolerances.least;
 
   static bool exist(const Factorization<Op>& rough) {
-    return rough.accuracy.tolerance >= 2 * finest || may_have_missed_entries(rough.matrix);
-  }
-
-  static bool may_have_missed_entries(const Hierarchy<Op>& matrix) {
-    return matrix.smooth && !is_scale_free<Op>;
+    return rough.accuracy.tolerance >= 2 * finest || rough.matrix.smooth;
   }
 
   static FinerFactors start(Factorization<Op> rough, Workload workload) {
-    if (may_have_missed_entries(rough.matrix)) rough.matrix.smooth = false;
+    rough.matrix.smooth = false;  // Samples may have missed entries.
     const Accuracy finer{std::max(rough.accuracy.tolerance * 1e-3, finest), rough.accuracy.max_rank};
     const auto crew = Footprint<Op>::crew_for(rough.matrix, finer.tolerance, workload);
     return {team_of(crew), troth::spawn<enter_team>(crew, rough.matrix, finer)};
@@ -189,6 +185,13 @@ class Attempts {
     return troth::spawn<start>(finer.team, finer.lu, tolerance, b);
   }
 };
+
+template <Operator Op>
+troth::future<Solved<Op>> solve_by_entries(troth::team team, const Factorization<Op>& lu, Sense sense,
+                                           double tolerance, const Vectors<typename Op::Scalar>& b) {
+  return sense == Sense::plain ? Attempts<Op, Sense::plain>::start(team, lu, tolerance, b)
+                               : Attempts<Op, Sense::transposed>::start(team, lu, tolerance, b);
+}
 
 }  // namespace detail
 

@@ -6,15 +6,16 @@
 
 namespace hmatrix {
 
-// How a file's factors are those of a matrix. The last two are only in files of version 1.
-enum class Match : std::uint8_t { none, same, as_complex, unscaled };
+// How a file's fingerprint is that of a matrix. All after `same` cover only some entries, and the last two
+// are only in files of version 1.
+enum class Match : std::uint8_t { none, same, in_part, as_complex, unscaled };
 
 // Call these from a task; they return at once.
 template <Operator Op>
 class Fingerprint {
  public:
   static troth::future<std::uint64_t> of(const Hierarchy<Op>& matrix, Accuracy accuracy) {
-    if constexpr (is_scale_free<Op>) {
+    if constexpr (has_identity<Op>) {
       return troth::spawn<add_identity>(of_settings(matrix, accuracy), matrix.op);
     } else {
       return of_entries(matrix, matrix.op, accuracy, false);
@@ -96,21 +97,22 @@ class Fingerprint {
         }));
   }
 
-  static Match compare(std::uint64_t saved, std::uint64_t own) {
-    return saved == own ? Match::same : Match::none;
+  static Match compare(std::uint64_t saved, std::uint64_t own, Match if_equal) {
+    return saved == own ? if_equal : Match::none;
   }
 
   // Up to release 180993d5, the panels on the diagonal stood for the rest of a smooth operator.
   static troth::future<Match> or_by_diagonal(const Hierarchy<Op>& matrix, Accuracy accuracy,
                                              std::uint64_t saved, std::uint64_t own) {
-    if (saved == own || !matrix.smooth) return troth::ready(compare(saved, own));
-    return troth::spawn<compare>(saved, of_entries(matrix, troth::spawn<former>(matrix.op), accuracy, true));
+    if (saved == own || !matrix.smooth) return troth::ready(compare(saved, own, Match::same));
+    return troth::spawn<compare>(saved, of_entries(matrix, troth::spawn<former>(matrix.op), accuracy, true),
+                                 Match::in_part);
   }
 
   static Match match_outline(std::uint64_t saved, std::uint64_t settings, const Op& op,
                              std::uint32_t unknowns) {
     const auto then = former(op);
-    if (saved == add_outline<T>(settings, then, unknowns)) return Match::same;
+    if (saved == add_outline<T>(settings, then, unknowns)) return Match::in_part;
     if (saved == add_outline<Complex>(settings, then, unknowns)) return Match::as_complex;
     if constexpr (requires { op.unscaled(); }) {
       if (saved == add_outline<T>(settings, op.unscaled(), unknowns)) return Match::unscaled;

@@ -2,6 +2,7 @@
 // return at once.
 #pragma once
 
+#include "hmatrix/solver/evened.hpp"
 #include "hmatrix/solver/proof.hpp"
 
 namespace hmatrix {
@@ -23,9 +24,11 @@ class FurtherSolve {
   static troth::future<Refined<T>> or_by_entries(const Proved<Op>& proved, Sense sense, const Vectors<T>& b,
                                                  const Refined<T>& quick) {
     if (quick.quality.meets(proved.tolerance)) return troth::ready(quick);
-    const auto attempts =
-        sense == Sense::plain ? Attempts<Op, Sense::plain>::start : Attempts<Op, Sense::transposed>::start;
-    return troth::spawn<refined_of>(attempts(proved.team, proved.lu, proved.tolerance, b));
+    auto refined =
+        troth::spawn<refined_of>(solve_by_entries(proved.team, proved.lu, sense, proved.tolerance, b));
+    if constexpr (requires { &Op::column_scales; })
+      refined = troth::spawn<Evened<Op>::start>(proved.team, proved.lu, sense, proved.tolerance, b, refined);
+    return refined;
   }
 
   static Vectors<T> multiply(const Proved<Op>& proved, const Vectors<T>& x) {

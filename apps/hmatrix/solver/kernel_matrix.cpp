@@ -60,6 +60,12 @@ void KernelMatrix<T>::BlockEntries::evaluate(Index row, Index column, Direction 
       direction = direction == Direction::down ? Direction::across : Direction::down;
   }
   evaluate_line(matrix_, target, source, direction, matrix_.scale, out);
+  const auto scale_by = [&](std::span<const double> scales, Index first, Direction along_one) {
+    for (Index n = 0; !scales.empty() && n < out.rows; ++n)
+      out.data[n] *= scales[direction == along_one ? first : first + n];
+  };
+  scale_by(matrix_.column_scales.span(), source, Direction::down);
+  scale_by(matrix_.row_scales.span(), target, Direction::across);
 }
 
 template <class T>

@@ -85,6 +85,8 @@ struct KernelMatrix {
   troth::buffer<Point> points;
   troth::buffer<std::uint32_t> indices;
   double scale = 1;  // A power of two that the entries are multiplied by.
+  // Further ones for each row and column, or none. See evened.hpp.
+  troth::buffer<double> row_scales{}, column_scales{};
 
   [[nodiscard]] BlockEntries entries(Block block) const { return {*this, block}; }
   [[nodiscard]] static double weight(std::uint32_t /*row*/) { return 1; }

@@ -115,6 +115,36 @@ class Small(TableCase):
         done = self.run_program(points, 1 / (2 + distances(points)), points[:, 0], 1e-2, 16, 1024, "factors")
         self.assertIn("another matrix", done.stderr)
 
+    def test_factors_of_earlier_releases_are_refused_if_far_entries_differ(self) -> None:
+        # Their fingerprints have only the first row, and the diagonal or the panels on it.
+        for file, count, tolerance in (("180993d5-panels.hlu", 260, 1e-3), ("format-1.hlu", 100, 1e-4)):
+            points = np.c_[np.arange(count), np.zeros((count, 2))]
+            matrix = 1 / (1 + distances(points))
+            shutil.copy(Path(__file__).with_name(file), self.folder / "factors")
+            self.check(points, matrix, tolerance, 16, 256, "factors")
+            matrix[-32:, :32] *= 1 + 300 * tolerance
+            done = self.run_program(points, matrix, points[:, 0], tolerance, 16, 256, "factors")
+            self.assertIn("another matrix", done.stderr)
+
+    def test_rows_and_columns_of_any_size_are_evened(self) -> None:
+        for seed in range(12 * len(SEEDS)):
+            with self.subTest(seed=seed):
+                random = np.random.default_rng(seed)
+                points = square(random, 600)
+                even = (1 + (points[:, :1] - points[:, 0]) / 2) / (0.01 + distances(points))
+                is_scaled = random.random((2, 600)) < 0.1 ** (seed % 3)
+                rows, columns = 2.0 ** (random.integers(-200, 200, (2, 600)) * is_scaled)
+                matrix, load = rows[:, None] * even * columns, random.normal(size=600)
+                tolerance, adjoint = 10.0 ** -random.integers(2, 10), seed % 2
+                done = self.run_program(points, matrix.T if adjoint else matrix, rows * load, tolerance, 32, 256,
+                                        *["adjoint"] * adjoint)
+                self.assert_solved(done, np.linalg.solve(even, load) / columns, tolerance)
+
+    def test_an_unknown_that_the_loads_last_digit_decides_is_refused(self) -> None:
+        points = square(np.random.default_rng(1), 600)
+        matrix = 1 / (0.01 + distances(points)) * np.r_[1e-30, np.ones(599)]
+        self.assertIn("ill-conditioned", self.run_program(points, matrix, matrix[:, 5] / 3, 1e-4, 32, 256).stderr)
+
 
 if __name__ == "__main__":
     unittest.main()
