@@ -31,7 +31,7 @@ class Checks {
     const Solved solved{matrix, Sense::plain, x, in_parts};
     const Vectors<T> loads =
         with_noise(solved, b, hmatrix::OperatorProduct<Defect<T>>::start(defect, boxes, defect_tolerance, x));
-    auto resonance = troth::ready(0.0);
+    auto resonance = troth::ready(Sensitivity{});
     if constexpr (is_complex<T>) resonance = Resonance<T, Inverse>::start(defect, inverse);
     return troth::spawn<measure>(solved, resonance,
                                  troth::spawn<Inverse::solve>(inverse, loads, defect_tolerance));
@@ -44,7 +44,7 @@ class Checks {
     hmatrix::Hierarchy<Defect<T>> defect;
     troth::future<hmatrix::Clusters> clusters;
     Limits limits;
-    double resonance;
+    Sensitivity resonance;
 
     [[nodiscard]] troth::future<std::string> to(const hmatrix::Proved<Layer<T>>& proved, Sense sense,
                                                 const Vectors<T>& x, const Vectors<T>& b,
@@ -142,7 +142,8 @@ class Checks {
   }
 
   // `changes` solve the system for the loads of with_noise().
-  static troth::future<Doubts> measure(const Solved& solved, double resonance, const Vectors<T>& changes) {
+  static troth::future<Doubts> measure(const Solved& solved, Sensitivity resonance,
+                                       const Vectors<T>& changes) {
     if (changes.empty()) return troth::ready(Doubts{std::numeric_limits<double>::infinity()});
     const Whole& matrix = solved.matrix;
     const auto norms = matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
@@ -156,7 +157,7 @@ class Checks {
     return troth::spawn<conclude>(troth::spawn<worst_ratio>(solved.in_parts, norms), resonance, shaken);
   }
 
-  static Doubts conclude(double change, double resonance, const std::vector<Shaken>& panels) {
+  static Doubts conclude(double change, Sensitivity resonance, const std::vector<Shaken>& panels) {
     double squares = 0;
     for (const Shaken& panel : panels) squares += panel.squares;
     return {change, resonance, std::sqrt(squares), std::ranges::max(panels, {}, &Shaken::largest).row};

@@ -14,10 +14,11 @@ std::string objection_to(const Doubts& doubts, const Limits& limits, const hmatr
         "the solution of {} is inaccurate: exact integrals {} change it by about {:.0f}%. {}; refine the "
         "mesh, "
         "or accept the error with --max-quadrature-error",
-        name_of_system(limits.frequency), doubts.resonance < Doubts::resonant ? "would" : "could",
+        name_of_system(limits.frequency), doubts.mode.is_resonant() ? "could" : "would",
         100 * doubts.quadrature_error(),
-        limits.frequency == 0
-            ? "The cells are too large for the gaps between them"
+        limits.frequency == 0 ? "The cells are too large for the gaps between them"
+        : doubts.mode.is_of_long_cells
+            ? "Some cells are too long for its wavelength"
             : "This frequency is near a resonance of a closed surface, or the cells are too "
               "coarse for its wavelength or for the gaps between them");
   }

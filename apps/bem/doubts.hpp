@@ -9,20 +9,28 @@
 
 namespace bem {
 
-// Each is relative, and that of the worst right-hand side.
-struct Doubts {
-  double change = 0;     // That exact integrals would make, to first order.
-  double resonance = 0;  // The change that they would make to the most sensitive mode, whatever the load.
-  double rounding = 0;   // The error that comes of the entries' own last digits.
-  std::uint32_t most_rounded_row = 0;
+// What exact integrals would do to the most sensitive mode, whatever the load.
+struct Sensitivity {
+  double rate = 0;                // Its relative change.
+  bool is_of_long_cells = false;  // Cells that are long beside the wavelength account for it.
 
   // From here on, a mode that the solution lacks may be much of the true one.
   static constexpr double resonant = 0.2;
 
+  [[nodiscard]] bool is_resonant() const { return rate >= resonant && !is_of_long_cells; }
+};
+
+// Each is relative, and that of the worst right-hand side.
+struct Doubts {
+  double change = 0;  // That exact integrals would make, to first order.
+  Sensitivity mode{};
+  double rounding = 0;  // The error that comes of the entries' own last digits.
+  std::uint32_t most_rounded_row = 0;
+
   [[nodiscard]] double quadrature_error() const {
-    // Each further order of the change is within `resonance` times the last.
-    const double all_orders = change / (1 - std::min(resonance, resonant));
-    return resonance < resonant ? all_orders : std::max(all_orders, std::min(resonance, 1.0));
+    // Each further order of the change is within the rate times the last.
+    if (!mode.is_resonant()) return change / (1 - mode.rate);
+    return std::max(change / (1 - Sensitivity::resonant), std::min(mode.rate, 1.0));
   }
 };
 

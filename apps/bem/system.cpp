@@ -239,7 +239,7 @@ using LaterLoads = Checks<T>::LaterLoads;
 
 LaterLoads keep_defect(const Whole& matrix, const hmatrix::Boxes& boxes, const Surface& surface,
                        Limits limits, const std::optional<Doubts>& doubts) {
-  LaterLoads later{{}, defect_of(matrix), surface.clusters, limits, doubts.value_or(Doubts{}).resonance};
+  LaterLoads later{{}, defect_of(matrix), surface.clusters, limits, doubts.value_or(Doubts{}).mode};
   // Blocks that are no finer than the rough ones always compress.
   if (doubts) {
     later.kept = hmatrix::KeptOperator<Defect<T>>::start(
@@ -326,7 +326,7 @@ troth::future<Attempt> check_patches(const Work& work, const hmatrix::Boxes& box
 }
 
 troth::future<Solution> finish_patches(const Work& work, const Attempt& attempt) {
-  if (std::isinf(attempt.doubts.change + attempt.doubts.resonance)) return start_hlu(work.problem, work.plan);
+  if (std::isinf(attempt.doubts.change + attempt.doubts.mode.rate)) return start_hlu(work.problem, work.plan);
   return finish(work, {.quality = attempt.refined.quality, .method = Method::patches}, attempt.refined.x,
                 troth::ready(attempt.doubts));
 }

@@ -10,6 +10,8 @@
 A centre is a sum of two doubles. The checks also solve for noise as large as the entries' rounding, and a solution that this moves past its tolerance is refused with the cell's number.
 
 **What was not done.** Moving the mesh to its middle rounds its corners, which changes a thin cell's area, and does nothing for small bodies far apart. It would also break ties in the cluster tree otherwise, so that saved factors had the wrong order.
+Instead, each entry uses only differences from its own cells, which is the same move made for each pair. `triangle_test.cpp` compares whole matrices and fields with 50 digits, at offsets of 100 to 1e15 cells.
+The worst error is 2.1e-14, both where the meshes lie and once they are moved exactly to their middles.
 
 **Wrong guesses.** The height over the plane, taken along the normal, still lost the square of the aspect ratio. The first noise left out the phases, and was ten times too low for a small body many wavelengths away.
 

@@ -89,5 +89,80 @@ TEST(Triangle, ItsPotentialKeepsItsDigitsAtEveryAspectDistanceOffsetAndSize) {
   }
 }
 
+// By the reach and the far rule.
+Complex exact_entry(const Corners& triangle, const Triple& point, double wavenumber) {
+  const Triple centre = exact_centre(triangle);
+  const auto distance_to = [&](const Triple& other) {
+    return Wide(sqrt(dot(less(other, centre), less(other, centre))));
+  };
+  const Wide distance = distance_to(point);
+  const bool is_near = std::ranges::any_of(
+      triangle, [&](const Point& corner) { return distance < 4 * distance_to(widened(corner)); });
+  if (distance == 0) return {exact_mean(triangle, point), wavenumber * quarter_over_pi};
+  const Complex wave(static_cast<double>((cos(wavenumber * distance) - (is_near ? 1 : 0)) / distance),
+                     static_cast<double>(sin(wavenumber * distance) / distance));
+  return wave * quarter_over_pi + (is_near ? exact_mean(triangle, point) : 0);
+}
+
+// The largest relative error of any entry, and of any cell's potential at another's corner.
+double worst_error(const std::vector<Corners>& mesh, double wavenumber) {
+  std::array<std::vector<double>, 9> of;
+  for (const Corners& triangle : mesh) {
+    const auto [at, area, diagonal, reach, rest] = triangle_cell(triangle);
+    auto* list = of.begin();
+    for (const double each : {at[0], at[1], at[2], diagonal, area, reach, rest[0], rest[1], rest[2]})
+      list++->push_back(each);
+  }
+  const SingleLayer layer{of[0], of[1], of[2], of[3], of[4], of[5], {of[6], of[7], of[8]}, mesh, wavenumber};
+  const Index cells = std::ssize(mesh);
+  std::vector<Complex> entries(mesh.size() * mesh.size());
+  OperatorBlock<Complex>(layer, {0, cells}, {0, cells}).evaluate_all({entries.data(), cells, cells});
+  double worst = 0;
+  for (Index n = 0; n < cells * cells; ++n) {
+    const Corners& target = mesh[n % cells];
+    const Corners& source = mesh[n / cells];
+    for (const Complex ratio :
+         {entries[n] / exact_entry(source, exact_centre(target), wavenumber),
+          potential_at(layer, target[0], n / cells) / exact_entry(source, widened(target[0]), wavenumber)})
+      worst = std::isnan(std::abs(ratio)) ? INFINITY : std::max(worst, std::abs(ratio - 1.0));
+  }
+  return worst;
+}
+
+// Up to where a cell is a few roundings wide, with meshes of 1e-29 m and with those that end at 1e11 m.
+TEST(Triangle, AMeshHasEntriesAsExactAtEveryOffsetAsAboutItsOwnMiddle) {
+  std::mt19937_64 random(2);
+  std::uniform_real_distribution<double> part(0, 1);
+  std::array<double, 2> worst{};
+  for (int trial = 0; trial < 42; ++trial) {
+    const int decade = 2 + trial / 3;
+    const double offset = std::pow(10, decade);
+    const double size = std::array{1e-29, std::min(1.0, 1e7 / offset), 1e11 / offset}[trial % 3];
+    const Point middle{size * offset, -0.7 * size * offset, 0.3 * size * offset};
+    std::vector<Corners> mesh;
+    for (const double gap : {0.0, 0.4, 2.0, 9.0}) {
+      const double width = std::max(std::pow(1e-10, part(random)), 1e-15 * offset);
+      Corners& triangle = mesh.emplace_back();
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        const std::array along{0.0, 0.5 + part(random), 0.0};
+        for (std::size_t corner = 0; corner < 3; ++corner)
+          triangle[corner][axis] =
+              middle[axis] +
+              size * (gap + along[corner] + (corner == 2 && axis == mesh.size() % 3 ? width : 0));
+      }
+    }
+    for (double& each : worst) {
+      each = std::max(each, worst_error(mesh, trial % 2 / size));
+      // This rounds nothing.
+      for (Corners& triangle : mesh) {
+        for (Point& corner : triangle) corner = Place{corner} - Place{middle};
+      }
+    }
+  }
+  EXPECT_LT(worst[0], 1e-13);
+  EXPECT_LT(worst[0], 2 * worst[1]);
+  RecordProperty("errors", testing::PrintToString(worst));
+}
+
 }  // namespace
 }  // namespace bem

@@ -110,6 +110,44 @@ class Resonance(TrustCase):
             self.assert_refused(f"{job} 3.166", "resonance")
             self.solve(f"{job} 3")
 
+    @staticmethod
+    def floor_with_a_gap(side: int, gap: float) -> np.ndarray:
+        cells = floor(np.random.default_rng(1), side)
+        cells[..., 0] += (gap - 1) * (cells[..., 0] > side / 2 - 0.5)
+        return cells
+
+    def test_long_cells_across_a_gap_in_an_open_floor_are_none(self) -> None:
+        cells = self.floor_with_a_gap(18, 4)
+        said = self.assert_solves(f"{self.put(cells)} {AS_WAVENUMBERS} 0.85", 1e-4, 0.85)
+        exact = wide_solve(wide_matrix(cells, 0.85, exact=True), -np.exp(-0.85j * cells[..., 2].mean(axis=1)))
+        change = error_of(np.load(self.folder / "solution.npy"), exact, np.sqrt(areas_of(cells)))
+        self.assertAlmostEqual(float(said["quadrature_error"]) / change, 1.1, delta=0.15)
+        self.assert_refused(f"{self.put(self.floor_with_a_gap(18, 10))} {AS_WAVENUMBERS} 0.38", "cells are too long")
+
+    def test_long_cells_hide_none(self) -> None:
+        job = f"{self.put(np.r_[self.BALL, 0.27 * self.floor_with_a_gap(24, 4) - [0, 0, 3]])} {AS_WAVENUMBERS}"
+        for wavenumber in (3.146, 3.155, 3.166):
+            self.assert_refused(f"{job} {wavenumber}", "resonance")
+        self.solve(f"{job} 3.08")
+
+
+class Rings(TrustCase):
+    def test_the_check_of_a_large_system_reads_the_entries_that_samples_miss(self) -> None:
+        # 32 rings of 2,048 cells face each other in pairs, and each has one large cell behind it on its axis. That
+        # cell sees all of the other ring alike, so no sample shows that its entry for the other large cell is wrong.
+        turns = 0.3 * np.exp(2j * np.pi * np.arange(2048) / 2048)[:, None] * (1 + 0.002 * np.array([0, 1, 1j]))
+        plan = np.r_[0.3 * np.exp(2j * np.pi * np.arange(3) / 3)[None], turns]
+        ring = np.stack([-1.5 * (np.arange(2049) == 0)[:, None] + np.zeros(3), plan.real, plan.imag], axis=2)
+        cells = np.concatenate([ring * [side, 1, 1] + [20 * pair - side, 0, 0]
+                                for pair in range(16) for side in (1, -1)])
+        # By symmetry, a ring has one density.
+        firsts = (2049 * np.arange(32)[:, None] + [0, 1]).ravel()
+        matrix = np.array([np.add.reduceat(wide_matrix(cells, rows=slice(i, i + 1))[0], firsts) for i in firsts])
+        load = 1.0 * (np.arange(64) % 4 == 0)
+        counts = np.tile([1, 2048], 32)
+        self.solve(f"{self.put(cells, load.repeat(counts))} --tolerance 1e-5", TROTH_WORKERS="4")
+        self.assertLess(error_of(np.load(self.folder / "solution.npy"), wide_solve(matrix, load).repeat(counts)), 1e-5)
+
 
 class Range(TrustCase):
     def test_a_load_of_any_size_is_solved_if_a_double_holds_its_solution(self) -> None:

@@ -59,16 +59,17 @@ def mean_wave(corners: np.ndarray, seen: np.ndarray, wavenumber: float) -> np.nd
     return means
 
 
-def wide_matrix(corners: np.ndarray, wavenumber: float = 0, exact: bool = False) -> np.ndarray:
+def wide_matrix(corners: np.ndarray, wavenumber: float = 0, exact: bool = False,
+                rows: slice = slice(None)) -> np.ndarray:
     """Takes densities to potentials, by the solver's rules or with every integral `exact`."""
     wide = corners.astype(np.longdouble)
     own = wide - wide[:, :1]
     middles = own.mean(axis=1)
-    seen = wide[:, None, 0] - wide[:, 0] + middles[:, None]  # each centre from each first corner
+    seen = wide[rows, None, 0] - wide[:, 0] + middles[rows, None]  # each centre from each first corner
     distance = length(seen - middles)
     near = np.nonzero((distance < 4 * length(own - middles[:, None]).max(axis=1)) | exact)
     areas = areas_of(corners)
-    matrix = areas / (distance + np.eye(len(areas)))
+    matrix = areas / (distance + (distance == 0))
     matrix[near] = integrals(own[near[1]], seen[near])
     if wavenumber:
         matrix = matrix + areas * (mean_wave(own, seen, wavenumber) if exact else wave(distance, wavenumber))
