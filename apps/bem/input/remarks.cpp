@@ -5,6 +5,7 @@
 #include <regex>
 
 #include "bem/input/statements.hpp"
+#include "bem/input/unread.hpp"
 
 namespace bem {
 namespace {
@@ -106,7 +107,8 @@ void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_
   const char* const options = kind_ == Kind::mesh ? "--units" : "--units and --height-units";
   for (const auto& [line, meaning] : remarks_) {
     const bool may_name_unit = (plan.by == By::nobody || height.by == By::nobody) &&
-                               (qualifies_an_axis(line.text) || speaks_of_unknown_units(line.text));
+                               (qualifies_an_axis(line.text) || speaks_of_unknown_units(line.text) ||
+                                bearing_of_unread(line.text).on_units);
     if (meaning.says_other_unit || may_name_unit || rescales(line) || has_a_factor(line.text) ||
         (plan.by == By::nobody && names_other_system(line)))
       refuse(line, "names a unit or a scale that is not understood", options);
@@ -124,9 +126,11 @@ void Remarks::check_units(const Choice& plan, const Choice& height, bool may_be_
 
 void Remarks::check_sign(Vertical used, bool is_doubtful) const {
   for (const auto& [line, meaning] : remarks_) {
-    const bool fits = meaning.declared_sign == Vertical::unstated
-                          ? !reverses_sign(line) && !(is_doubtful && speaks_of_a_sign(line.text))
-                          : meaning.declared_sign == used;
+    const bool fits =
+        meaning.declared_sign == Vertical::unstated
+            ? !reverses_sign(line) &&
+                  !(is_doubtful && (speaks_of_a_sign(line.text) || bearing_of_unread(line.text).on_sign))
+            : meaning.declared_sign == used;
     if (fits) continue;
     refuse(line,
            fmt::format("names a sign, but z would be read as positive {}",

@@ -6,96 +6,22 @@
 
 #include "bem/input/names.hpp"
 #include "bem/input/remarks.hpp"
+#include "bem/input/tokens.hpp"
+#include "bem/input/unread.hpp"
 
 namespace bem {
 namespace {
 
-// Beside the names that a header may have. Each is the start of a word.
-constexpr std::string_view foreign_quantities =
-    "höhe hoehe høyde höjd højde hoogte altura altezza hauteur quota cota korkeus wysoko высот Высот tiefe "
-    "wassertiefe "
-    "profond profundid diepte dybde dyp djup syvy głęboko Głęboko глубин Глубин koordinat coördinat coordonn "
-    "coordenad "
-    "координат Координат élévation Élévation elevaci 水深 深度 標高 高程";
+// Each is the start of a word.
 constexpr std::string_view foreign_units =
     "einheit maßeinheit masseinheit enhet enhed eenhe unité unità unidad yksik jednost единиц Единиц 単位 "
     "单位";
 constexpr std::string_view scales =
     "scale scala scaling skal schaal escala échelle Échelle echelle maßstab massstab faktor "
     "facteur fattore multipli divisor";
-constexpr std::string_view other_quantities = " vertical values measurements lengths xy xyz ";
 // Anything may follow these, such as the name of a place.
 constexpr std::string_view loose_quantities =
     " soundings bathymetry bathy topography seafloor seabed grid position positions values xyz measurements ";
-// Words and endings that no unit has.
-constexpr std::string_view plain_words =
-    " a across along average columns deepest median order rows shoalest all and are as ascii cartesian copy "
-    "csv demo dense dgps draft east example field file first float "
-    "fixed full gnss "
-    "gps here is laser last lat lidar list map max metric min mixed new no none north old only part radar "
-    "rtk sample "
-    "second si sonar south sparse subset tab table test text tide total true txt unknown usbl west yes "
-    "bedrock clean double grd ice int model points pts smooth ";
-constexpr std::string_view plain_endings =
-    "ed ing al ary ate ute ic ive ion ble beam shore ward wards ly oid";
-
-struct Token {
-  std::string word;
-  std::string_view written;
-  std::string_view gap;  // Before it.
-
-  [[nodiscard]] bool follows(std::string_view marks) const {
-    return gap.find_first_of(marks) != std::string_view::npos;
-  }
-  [[nodiscard]] bool is_number() const { return word[0] >= '0' && word[0] <= '9'; }
-  [[nodiscard]] bool has_capital() const { return written != word; }
-  [[nodiscard]] bool is_in_capitals() const { return written.back() != word.back(); }
-  [[nodiscard]] bool is_a_name() const { return has_capital() && !is_in_capitals(); }
-};
-
-std::vector<Token> tokens_of(std::string_view text) {
-  text = text.substr(0, longest_remark);
-  const std::string lower = lower_case(text);
-  std::vector<Token> tokens;
-  std::size_t end = 0;
-  for (const std::string& word : words_of(text)) {
-    const std::size_t start = lower.find(word, end);
-    tokens.push_back({word, text.substr(start, word.size()), text.substr(end, start - end)});
-    end = start + word.size();
-  }
-  return tokens;
-}
-
-template <class Test>
-bool any_word_of(std::string_view list, const Test& test) {
-  std::vector<std::string_view> words;
-  split(list, ' ', words);
-  return std::ranges::any_of(words, test);
-}
-
-bool starts_as(std::string_view stems, const std::string& word) {
-  return any_word_of(stems, [&](std::string_view stem) { return word.starts_with(stem); });
-}
-
-// As "Höhenbezug" and "Koordinatsystem" do.
-bool names_a_datum(const std::string& word) {
-  return any_word_of("refer bezug system stelsel datum",
-                     [&](std::string_view part) { return word.find(part) != std::string::npos; });
-}
-
-bool is_quantity(const std::string& word) {
-  return (kind_of(word) == Word::quantity && !is_among(" all east north long band ", word)) ||
-         is_among(other_quantities, word) || (starts_as(foreign_quantities, word) && !names_a_datum(word));
-}
-
-bool is_unknown(const Token& token) {
-  const std::string& word = token.word;
-  return kind_of(word) == Word::unknown && !is_quantity(word) && !is_among(plain_words, word) &&
-         !any_word_of(plain_endings, [&](std::string_view ending) {
-           return word.size() > ending.size() + 2 && word.ends_with(ending);
-         });
-}
-
 // With an axis joined to it, as in "ZUNITS", too. A "mapunit" is a kind of rock.
 bool says_unit(const std::string& word) {
   static const std::regex pattern(
@@ -128,7 +54,7 @@ bool holds_unknown_unit(const Token& quantity, std::span<const Token> rest) {
   // The initials of a datum or an agency.
   if (first.is_in_capitals() && !(quantity.is_in_capitals() && quantity.word.size() > 1)) return false;
 
-  const bool is_foreign = starts_as(foreign_quantities, quantity.word);
+  const bool is_foreign = is_foreign_quantity(quantity.word);
   if (!in_brackets && !after_mark) {
     if (!after_in)
       return rest.size() == 1 && first.word.size() <= 4 && !first.has_capital() &&
@@ -141,6 +67,25 @@ bool holds_unknown_unit(const Token& quantity, std::span<const Token> rest) {
     return is_shaped_like_a_unit(first.word) && (!first.has_capital() || first.word.size() <= 3);
   const bool is_of_plan = meaning_of(quantity.word).says_plan;
   return !first.has_capital() || first.word.size() <= 3 || is_foreign || (in_brackets && !is_of_plan);
+}
+
+// As "Figures are given in cubits" and "Depths are rods" do.
+bool says_what_numbers_are(std::span<const Token> tokens) {
+  for (std::size_t at = 2; at < tokens.size(); ++at) {
+    const Token& unit = tokens[at];
+    if (!is_unknown(unit) || unit.has_capital() ||
+        (at + 1 < tokens.size() && !tokens[at + 1].follows(",;.()")))
+      continue;
+    const std::string& verb = tokens[at - 2].word;
+    const bool is_unit_shaped = is_shaped_like_a_unit(unit.word);
+    if (tokens[at - 1].word == "in"
+            ? is_among(" given expressed stated quoted ", verb) ||
+                  (is_unit_shaped && is_among(" is are measured reported everything numbers figures ", verb))
+            : tokens[at - 1].word == "are" && is_unit_shaped && is_quantity(verb) &&
+                  !is_among(loose_quantities, verb))
+      return true;
+  }
+  return false;
 }
 
 bool is_near(double number, double other) { return std::abs(number / other - 1) < 1e-4; }
@@ -183,10 +128,6 @@ bool is_a_phrase(std::span<const Token> three) {
   return three[0].is_number() || three[1].is_number() || std::ranges::any_of(three, [](const Token& token) {
            return is_among(" as by from to order separated delimited sorted ", token.word);
          });
-}
-
-bool has_any(std::span<const Token> tokens, std::string_view words) {
-  return std::ranges::any_of(tokens, [&](const Token& token) { return is_among(words, token.word); });
 }
 
 // As "N E Z", "Nord Est Prof", "PNEZD" and "Columns: a b c" do.
@@ -310,6 +251,7 @@ bool qualifies_an_axis(std::string_view text) {
     if (is_quantity(tokens[at].word) && holds_unknown_unit(tokens[at], std::span(tokens).subspan(at + 1)))
       return true;
   }
+  if (says_what_numbers_are(tokens)) return true;
   // A row of units.
   const auto is_unit = [](const Token& token) { return kind_of(token.word) == Word::unit; };
   return tokens.size() == 3 && tokens[0].word == tokens[1].word && std::ranges::any_of(tokens, is_unknown) &&
@@ -405,7 +347,9 @@ Line find_other_order(std::span<const Line> titles, bool has_header) {
   std::vector<std::pair<Entry, Line>> entries;
   for (const Line& title : titles) {
     const std::vector<Token> tokens = tokens_of(title.text);
-    if (turns_x_or_y(tokens) || (!has_header && lists_another_order(tokens))) return title;
+    if (turns_x_or_y(tokens) || bearing_of_unread(title.text).on_order ||
+        (!has_header && lists_another_order(tokens)))
+      return title;
     if (const auto entry = entry_in(tokens); entry && !has_header) entries.emplace_back(*entry, title);
   }
   const auto count = [&](const auto& test) {

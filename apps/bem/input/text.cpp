@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/nowide/utf/utf.hpp>
 #include <charconv>
+#include <utility>
 
 namespace bem {
 namespace {
@@ -96,10 +98,18 @@ std::string lower_case(std::string_view text) {
 }
 
 std::string quote(std::string_view text, std::size_t longest) {
-  std::string shown(text.substr(0, longest));
-  std::ranges::replace_if(
-      shown, [](char c) { return c < ' ' || c > '~'; }, '?');
-  return '"' + shown + (text.size() > longest ? "...\"" : "\"");
+  std::string shown;
+  const auto* next = text.begin();
+  while (next != text.end() && std::cmp_less(next - text.begin(), longest)) {
+    const auto* const first = next;
+    const auto code = boost::nowide::utf::utf_traits<char>::decode(next, text.end());
+    // Controls, odd blanks and marks that cannot be seen would hide what is wrong.
+    const bool is_hidden =
+        code < ' ' || (code > '~' && code <= 0xAD) || (code >= 0x2000 && code <= 0x206F) || code == 0xFEFF;
+    if (!boost::nowide::utf::is_valid_codepoint(code)) next = first + 1;
+    shown += is_hidden || !boost::nowide::utf::is_valid_codepoint(code) ? "?" : std::string_view(first, next);
+  }
+  return '"' + shown + (next != text.end() ? "...\"" : "\"");
 }
 
 bool split(std::string_view line, char separator, std::vector<std::string_view>& fields) {

@@ -1,12 +1,13 @@
 troth_test(bem_numerics_test SOURCES numerics_test.cpp triangle_test.cpp LIBRARIES bem_numerics UNSANITIZED)
 troth_test(bem_readers_test SOURCES readers_test.cpp statements_test.cpp LIBRARIES bem_files GTest::gmock)
+target_compile_definitions(bem_readers_test PRIVATE REMARKS="${CMAKE_CURRENT_SOURCE_DIR}/remarks/")
 # The references in these tests are Eigen's, which takes minutes to optimise and little time to run.
 target_compile_options(bem_numerics_test PRIVATE -O1)
 
 # Debian's interpreter has Debian's numpy and meshio, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
 set(solver_groups Accuracy Surfaces Files Refusals Memory Reproducibility)
-set(trust_groups Entries Resonance Range Drawn)
+set(trust_groups Entries Resonance Range Drawn Rings)
 foreach(file solver trust)
   foreach(group IN LISTS ${file}_groups)
     string(TOLOWER ${group} name)

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "bem/input/coordinates.hpp"
 
 namespace bem {
@@ -79,7 +81,28 @@ TEST(Statements, AnUnknownWordOrNumberInAUnitsPlaceIsQuoted) {
   }
 }
 
-// A message quotes only ASCII.
+std::vector<std::string> lines_of(const std::string& file) {
+  std::ifstream in(REMARKS + file);
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(in, line);) lines.push_back(line);
+  EXPECT_GT(lines.size(), 100);
+  return lines;
+}
+
+// A model wrote both lists.
+TEST(Statements, OneInAnotherLanguageIsQuoted) {
+  for (const std::string& remark : lines_of("statements.txt")) {
+    EXPECT_THAT(verdict(survey("# " + remark + "\nx,y,z")), AllOf(HasSubstr(remark), HasSubstr(" --")));
+    EXPECT_EQ(verdict(survey("# " + remark + "\nx,y,z"), {metres, metres, Vertical::height, {"1", "2", "3"}}),
+              "read");
+  }
+  EXPECT_THAT(verdict(survey("# Todos os valores em p\xE9s")), HasSubstr("em p?s"));
+}
+
+TEST(Statements, TitlesInOtherLanguagesAreRead) {
+  for (const std::string& title : lines_of("titles.txt")) EXPECT_EQ(verdict(survey("# " + title)), "read");
+}
+
 TEST(Statements, AUnitAfterAWideColonIsNoticed) {
   EXPECT_THAT(verdict(survey("# 单位：英尺")), HasSubstr("--height-units"));
 }
