@@ -26,13 +26,25 @@ void SpentInputs::note_deleted(const Deletions& deleted, std::uint64_t term) {
   deleted_.trim();
 }
 
+bool SpentInputs::is_deleted(const std::string& life) {
+  const std::lock_guard lock(mutex_);
+  return of_this_term_.contains(life);
+}
+
+void SpentInputs::note_released(Lives lives) {
+  const std::lock_guard lock(mutex_);
+  released_ = std::move(lives);
+}
+
 void SpentInputs::drop(const fs::path& dir, BlobStore& blobs) {
   const std::lock_guard lock(mutex_);
   blobs.drop_cached_variables();
   std::vector<fs::path> files = blobs.kept_files();
   const std::set<std::string> owned = names_owned_by(dir, deleted_.lives);
+  const std::set<std::string> wanted = names_owned_by(dir, released_);
   std::erase_if(files, [&](const fs::path& file) {
-    return !owned.contains(file.filename()) && !deleted_.has_had_id(file.stem());
+    return wanted.contains(file.filename()) ||
+           (!owned.contains(file.filename()) && !deleted_.has_had_id(file.stem()));
   });
   (void)blobs.release(sort_kept(dir, files, {.listed = deleted_.lives, .settled = deleted_.lives}).spent,
                       {UINT64_MAX, 0}, std::bind_front(forget_owners, dir));

@@ -16,6 +16,9 @@ class SpentInputs {
   void note_deleted(const Deletions& deleted, std::uint64_t term);
   // The coordinator of that term has the job. Within one term that may be older news than its deletion.
   void note_present(const std::string& life, std::uint64_t term);
+  [[nodiscard]] bool is_deleted(const std::string& life);
+  // A release has dealt with those jobs, and knew which of their files a later job of the same id wants.
+  void note_released(Lives lives);
   // Deletes those jobs' kept inputs, every file of the latest of them, and the cached variables of all.
   void drop(const fs::path& dir, BlobStore& blobs);
 
@@ -26,6 +29,7 @@ class SpentInputs {
   std::uint64_t term_ = 0;
   Deletions deleted_;
   Lives of_this_term_;
+  Lives released_;
 };
 
 }  // namespace troth::keeper

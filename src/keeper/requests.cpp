@@ -344,6 +344,7 @@ Json Requests::release(const Json& request) {
     });
     if (const std::unique_lock idle(keeping_, std::try_to_lock); idle)
       drop_idle_marks(machine_.dir(), request["wanted"]);
+    if (removed) spent_inputs_.note_released(request.at("settled"));
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
   // A disk that is full must still say what it keeps.
@@ -475,6 +476,12 @@ Json Requests::serve_shelter(const Json& request) {
   });
 }
 
+// Those that a later request has kept stay.
+void Requests::take_back(const Names& names, Stamp stamp) {
+  (void)machine_.blobs.release({names.begin(), names.end()}, {stamp.term, stamp.serial + 1},
+                               std::bind_front(forget_owners, machine_.dir()));
+}
+
 Json Requests::keep(const Json& request) {
   Names sources = request.at("sources");
   std::erase(sources, machine_.self.address);
@@ -488,10 +495,16 @@ Json Requests::keep(const Json& request) {
   const std::string job = request.at("job");
   const std::string life = noted_life(request.at("life"), request.value("upgrade", ""));
   const bool accepted = request.value("accepted", true);
-  spent_inputs_.note_present(request.at("life"), request.at("stamp").get<Stamp>().term);
+  const Stamp stamp = request.at("stamp");
+  spent_inputs_.note_present(request.at("life"), stamp.term);
+  // A later job of that id may own some of the same files.
+  const auto is_deleted = [&] { return spent_inputs_.is_deleted(request.at("life")); };
+  if (is_deleted()) throw Refusal("the job has been deleted");
   Names nameless;
+  Names made;
   if (!accepted) note_unaccepted(machine_.dir(), job, life, blobs);
   const std::shared_ptr<void> ending(nullptr, [&](void*) {
+    if (is_deleted()) return run_logged([&] { take_back(made, stamp); });
     if (accepted) return note_owner(machine_.dir(), job, life, nameless);
     if (nameless.size() == blobs.size()) return note_unaccepted(machine_.dir(), job, life, blobs);
     forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
@@ -499,8 +512,10 @@ Json Requests::keep(const Json& request) {
   const bool provisional = request.value("provisional", false);
   const std::vector<Blob> marked = provisional ? blobs : request.value("unrecorded", std::vector<Blob>());
   const auto keep_blob = [&](const Blob& blob) {
+    if (!fs::exists(machine_.dir() / kept_folder / "node0" / kept_name(job, blob)))
+      made.push_back(kept_name(job, blob));
     for (unsigned node = 0; node < paths.size(); ++node) {
-      const std::string path = machine_.blobs.keep(job, blob, node, request.at("stamp"), sources);
+      const std::string path = machine_.blobs.keep(job, blob, node, stamp, sources);
       if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
       if (node == 0 && request.at("is_result") && !is_early(life))
         machine_.annex_notes.add(job, life, blob.hash, path);

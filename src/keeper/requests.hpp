@@ -47,6 +47,7 @@ class Requests {
   // Null unless it is one of the requests of coordinator/group_shelter.hpp.
   [[nodiscard]] Json serve_shelter(const Json& request);
   [[nodiscard]] Json keep(const Json& request);
+  void take_back(const Names& names, Stamp stamp);
   void await_clean_era();
   void hear_of(const Deletions& deleted, std::uint64_t term);
   [[nodiscard]] Json release(const Json& request);

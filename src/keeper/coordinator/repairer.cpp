@@ -400,7 +400,9 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     }
     if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
       Names wanted;
-      for (const auto& [id, job] : jobs_) job->list_kept(name, wanted);
+      for (const auto& [id, job] : jobs_) {
+        if (!deleted_.lives.contains(job->record().life)) job->list_kept(name, wanted);
+      }
       request.update({{"wanted", wanted}, {"spent", spent_among(told)}, {"stamp", leadership_.next_stamp()}});
     }
     if (request.size() == 1) continue;
