@@ -1,11 +1,27 @@
 // A job's rows in the account; see account.hpp.
 #include <algorithm>
+#include <numeric>
 
 #include "keeper/coordinator/account.hpp"
 #include "keeper/coordinator/job.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
+
+namespace {
+
+// Of the largest machines that are up, as many as a job with --machines `most` may have.
+std::uint64_t memory_of(const Fleet& fleet, std::size_t most, bool including_retiring) {
+  std::vector<std::uint64_t> budgets;
+  for (const Standing& machine : fleet) {
+    if (machine.up && (including_retiring || !machine.retiring)) budgets.push_back(machine.memory_bytes);
+  }
+  std::ranges::sort(budgets, std::greater());
+  if (most > 0) budgets.resize(std::min(most, budgets.size()));
+  return std::reduce(budgets.begin(), budgets.end());
+}
+
+}  // namespace
 
 void Job::list_needs(Account& account) {
   using enum Need::Kind;
@@ -25,11 +41,17 @@ void Job::list_needs(Account& account) {
       account.enter({Need::Kind::attempt, id, machines,
                      can_move() ? "runs there until it has saved its work" : "runs there until it ends"});
     }
-  } else if (account.parting() == Parting::retire && record_.attempts > 0) {
+  } else if (account.parting() == Parting::retire && accepted_) {
     if (const Fleet fleet = roster.fleet();
         placement_.needs_retiring(fleet) && placement_.has_enough(fleet)) {
       account.enter({Need::Kind::attempt, id, placement_.candidates(fleet),
                      "cannot go on with the machines that stay"});
+    } else if (const std::uint64_t left = memory_of(fleet, record_.submission.machines, false);
+               left < std::min(shelter_.memory_bytes, memory_of(fleet, record_.submission.machines, true))) {
+      account.enter({Need::Kind::attempt,
+                     id,
+                     {account.machines().begin(), account.machines().end()},
+                     "has saved more than the machines that stay have memory for, and must run to try them"});
     }
   }
 

@@ -63,8 +63,10 @@ std::string PartMover::hear_machines() {
     const Share* const share = run_.share_of(position);
     if (share != nullptr && share->prepared) {
       if (!heard_.insert(name).second) continue;
-      for (const launch::Part& part : share->parts) {
+      for (std::size_t index = 0; index < share->parts.size(); ++index) {
+        const launch::Part& part = share->parts[index];
         if (part.domain >= parts_.size()) continue;
+        parts_[part.domain].memory_bytes = share->part_bytes.at(index);
         parts_[part.domain].holders.push_back(name);
         if (std::ranges::count(share->own_parts, part.domain) > 0) parts_[part.domain].saver = name;
       }
@@ -184,6 +186,7 @@ bool PartMover::is_complete() const {
 
 Shelter PartMover::findings(const Shelter& before) const {
   Shelter found{.version = version_, .read_at = charge_.rereads ? began_ : before.read_at};
+  for (const Part& part : parts_) found.memory_bytes += part.memory_bytes;
   std::ranges::transform(parts_, std::back_inserter(found.holders), &Part::holders);
   for (std::size_t position = 0; position < order().machines.size(); ++position)
     found.boots[order().machines[position]] = order().boots[position];

@@ -16,6 +16,7 @@ struct Shelter {
   std::uint64_t version = 0;                 // of the roster, when the machines were asked
   std::vector<Names> holders;                // of each part
   std::map<std::string, std::string> boots;  // in which they had it
+  std::uint64_t memory_bytes = 0;            // that loading all of it takes
   Instant read_at = now();                   // from the disks
 };
 
@@ -53,6 +54,7 @@ class PartMover {
     std::string saver;
     std::string taker;  // to which it is on its way, or ""
     Names failed_takers;
+    std::uint64_t memory_bytes = 0;
   };
 
   // Returns a machine that has yet to say what it has, or "". A target comes first.
