@@ -32,21 +32,31 @@ class StoredFiles {
 
   // The emitted files. Throws if the letters are of two pasts, which differ in some message or file.
   [[nodiscard]] Hashes confirmed() const {
-    std::map<bool, Hashes> by_kind;
-    for (const auto& [hash, file] : files_) {
-      // A name can be believed only in a sound copy.
-      const std::optional<fs::path> copy = file.is_confirmed ? sound_copy(hash) : std::nullopt;
-      if (!copy) continue;
-      const Json line = keeper::header_of_kept(*copy);
-      const bool is_emitted = line.at("annex") == keeper::emitted_annex;
-      const std::string name = line.at("name");
-      if (by_kind[is_emitted].emplace(name, hash).second) continue;
+    Hashes emitted;
+    for (const auto& [letter, hashes] : contents()) {
+      const auto& [is_emitted, name] = letter;
+      if (is_emitted) emitted[name] = hashes.front();
+      if (hashes.size() == 1) continue;
       throw std::runtime_error(
           fmt::format("these folders have {} of job {} with two contents, and only a running cluster knows "
                       "which stands",
                       launch::describe_letter(is_emitted, name), id_));
     }
-    return by_kind[true];
+    return emitted;
+  }
+
+  // The same, but where pasts differ it gives the files of each, under the names that a coordinator would.
+  [[nodiscard]] Hashes of_every_past() const {
+    Hashes all;
+    for (const auto& [letter, hashes] : contents()) {
+      for (const std::string& hash : letter.first ? hashes : Names())
+        all[keeper::name_among_pasts(letter.second, hash, hashes.size())] = hash;
+    }
+    return all;
+  }
+
+  [[nodiscard]] bool are_of_one_past() const {
+    return std::ranges::all_of(contents(), [](const auto& each) { return each.second.size() == 1; });
   }
 
   // Returns how many it wrote.
@@ -55,7 +65,8 @@ class StoredFiles {
     for (const auto& [name, hash] : hashes) {
       const std::optional<fs::path> copy = sound_copy(hash);
       if (!copy) continue;
-      const std::size_t line_bytes = keeper::letter_line(id_, life_, true, name).size();
+      const std::size_t line_bytes =
+          keeper::letter_line(id_, life_, true, keeper::header_of_kept(*copy).at("name")).size();
       const auto read = [&](const auto& begin) {
         keeper::read_chunks(*copy, keeper::skipping(line_bytes, begin()));
       };
@@ -71,6 +82,19 @@ class StoredFiles {
     std::vector<fs::path> copies;
     bool is_confirmed = false;
   };
+
+  // The hashes of the confirmed letters, by whether they are emitted and by name.
+  [[nodiscard]] std::map<std::pair<bool, std::string>, Names> contents() const {
+    std::map<std::pair<bool, std::string>, Names> hashes;
+    for (const auto& [hash, file] : files_) {
+      // A name can be believed only in a sound copy.
+      const std::optional<fs::path> copy = file.is_confirmed ? sound_copy(hash) : std::nullopt;
+      if (!copy) continue;
+      const Json line = keeper::header_of_kept(*copy);
+      hashes[{line.at("annex") == keeper::emitted_annex, line.at("name").get<std::string>()}].push_back(hash);
+    }
+    return hashes;
+  }
 
   void add(const fs::path& folder, const fs::path& copy, bool is_named) {
     Json line;
@@ -110,15 +134,16 @@ class StoredFiles {
 };
 
 std::size_t write_confirmed_files(const fs::path& dir, const keeper::JobName& name, const fs::path& out) {
-  const StoredFiles files(dir, name.id, name.key.empty() ? read_receipt(dir, name.id) : name.key);
+  const StoredFiles files(dir, name.id, name.key.empty() ? read_receipt(dir, name.id) : name.life());
   keeper::Unpacked none;
   none.inputs = keeper::JobInputs::unknown();
-  return files.write(files.confirmed(), out, none);
+  return files.write(name.life() == name.key ? files.confirmed() : files.of_every_past(), out, none);
 }
 
 // Every letter has two holders, so the folder of one machine may be missing.
 bool has_every_letter(const fs::path& dir) {
-  const std::vector<fs::path> keepers = stored_keepers(dir);
+  std::vector<fs::path> keepers = stored_keepers(dir);
+  std::erase_if(keepers, [](const fs::path& folder) { return fs::exists(folder / keeper::retired_file); });
   std::set<std::string> missing;
   for (const fs::path& folder : keepers)
     std::ranges::move(keeper::read_addresses(folder / keeper::peers_file),
@@ -127,7 +152,7 @@ bool has_every_letter(const fs::path& dir) {
     if (const std::optional<Json> settings = keeper::load_config(folder))
       missing.erase(settings->value("last_address", ""));
   }
-  return missing.size() < 2;
+  return !keepers.empty() && missing.size() < 2;
 }
 
 // An earlier release's result only counts its files.
@@ -154,12 +179,19 @@ StoredFiles::Hashes files_of_earlier(const fs::path& dir, const StoredFiles& fil
 
 }  // namespace
 
+std::optional<keeper::Unpacked> read_result_alone(const fs::path& dir, const std::string& job,
+                                                  const fs::path& out) {
+  return read_stored_result(dir, job, out, [&](const std::string& life) {
+    return has_every_letter(dir) && StoredFiles(dir, keeper::JobName(job).id, life).are_of_one_past();
+  });
+}
+
 std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::string& job,
                                                 const fs::path& out) {
   const keeper::JobName name(job);
   std::optional<keeper::Unpacked> result;
   try {
-    result = read_stored_result(dir, job, out);
+    result = read_result_alone(dir, job, out);
   } catch (const std::runtime_error&) {
     write_confirmed_files(dir, name, out);
     throw;

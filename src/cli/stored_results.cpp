@@ -85,13 +85,13 @@ void fill_from_folders(const Found& found, const std::string& job, const keeper:
 std::string hash_of_copy(const fs::path& copy) { return copy.extension().string().erase(0, 1); }
 
 // What `troth result` would take for each.
-std::string list_names(const std::map<fs::path, std::string>& results, const std::set<fs::path>& disowned) {
+std::string list_names(const std::map<fs::path, std::string>& results, const std::set<fs::path>& set_aside) {
   std::map<std::string, std::set<std::string>> hashes;  // by life
   for (const auto& [file, life] : results) hashes[life].insert(hash_of_copy(file));
   std::set<std::string> names;
   for (const auto& [file, life] : results)
     names.insert(keeper::name_result(
-        file.stem(), hashes[life].size() > 1 || disowned.contains(file) ? "" : life, hash_of_copy(file)));
+        file.stem(), hashes[life].size() > 1 || set_aside.contains(file) ? "" : life, hash_of_copy(file)));
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
@@ -100,14 +100,22 @@ struct Fates {
   std::set<fs::path> deleted;     // copies
   std::set<fs::path> superseded;  // copies that the id alone no longer means
   std::set<fs::path> disowned;    // those of them that ID@LIFE does not mean either
+  std::set<fs::path> set_aside;   // copies that are listed as ID@HASH, or once were
   std::string receipt;            // unless that life is deleted
   bool know_standing = false;     // which results of earlier versions the catalog still has
 };
 
 Fates fates_of(const Found& found, const keeper::JobName& name, std::string receipt) {
   Fates fates{.receipt = std::move(receipt)};
+  std::map<fs::path, keeper::Deletions> notes;
+  std::set<std::string> remade;
   for (const fs::path& folder : found.keepers) {
-    const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
+    notes[folder] = keeper::read_deletions(folder / keeper::deletions_file);
+    remade.merge(notes[folder].remade_results);
+  }
+  std::set<std::pair<fs::path, std::string>> held;  // folders and hashes
+  for (const auto& [file, life] : found.results) held.emplace(keeper_of(file), hash_of_copy(file));
+  for (const auto& [folder, deleted] : notes) {
     const std::optional<keeper::StandingResults> standing = keeper::read_standing(folder);
     fates.know_standing = fates.know_standing || standing;
     if (deleted.lives.contains(fates.receipt)) fates.receipt.clear();
@@ -120,18 +128,29 @@ Fates fates_of(const Found& found, const keeper::JobName& name, std::string rece
       if (std::ranges::count(deleted.old_results, hash) > 0 || (has_life && deleted.lives.contains(life)) ||
           is_unlisted)
         fates.deleted.insert(file);
+      if (has_life && deleted.superseded.contains(life)) fates.superseded.insert(file);
       // A job may have been done with it since, which only its holders are sure to have heard.
-      const auto is_here = [&](const auto& each) {
-        return keeper_of(each.first) == folder && hash_of_copy(each.first) == hash;
-      };
-      if (deleted.superseded_results.contains(hash) &&
-          (!has_life || std::ranges::any_of(found.results, is_here)))
-        fates.disowned.insert(file);
-      if (fates.disowned.contains(file) || (has_life && deleted.superseded.contains(life)))
-        fates.superseded.insert(file);
+      if (!deleted.superseded_results.contains(hash) || (has_life && !held.contains({folder, hash})))
+        continue;
+      fates.set_aside.insert(file);
+      if (!deleted.awaited_results.contains(hash)) fates.disowned.insert(file);
+      if (fates.disowned.contains(file) || !remade.contains(hash)) fates.superseded.insert(file);
     }
   }
   return fates;
+}
+
+// A result that is set aside remains its job's, until that job has gone another way.
+void disown_outlived(const std::map<fs::path, std::string>& results, const PastTest& has_one_past,
+                     Fates& fates) {
+  std::map<std::string, bool> stands;  // by life
+  for (const auto& [file, life] : results) {
+    if (!fates.set_aside.contains(file) || fates.disowned.contains(file)) continue;
+    if (!stands.contains(life)) stands[life] = has_one_past(life);
+    if (stands[life]) continue;
+    fates.disowned.insert(file);
+    fates.superseded.insert(file);
+  }
 }
 
 }  // namespace
@@ -167,7 +186,7 @@ std::optional<fs::path> folder_with_result(const fs::path& dir, const std::strin
 }
 
 std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
-                                                   const fs::path& out) {
+                                                   const fs::path& out, const PastTest& has_one_past) {
   Found found;
   collect(dir, deepest_copy, found);
   const keeper::JobName name(job);
@@ -182,7 +201,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     if (twin && !keeper::life_of_result(*twin)) copies.erase(file);
   }
   if (copies.empty()) return std::nullopt;
-  const Fates fates = fates_of(found, name, read_receipt(dir, job));
+  Fates fates = fates_of(found, name, read_receipt(dir, job));
   std::erase_if(copies, [&](const auto& each) { return fates.deleted.contains(each.first); });
   if (copies.empty())
     throw std::runtime_error(
@@ -196,7 +215,8 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   if (copies.empty())
     throw std::runtime_error(fmt::format(
         "the cluster is not running, and job {} was not done when these folders last heard of it", job));
-  const std::string names = list_names(copies, fates.disowned);
+  const std::string names = list_names(copies, fates.set_aside);
+  if (name.key != hash_of_copy(copies.begin()->first)) disown_outlived(copies, has_one_past, fates);
   // A done job has two copies. Versions whose results name no life left no other trace of a deletion.
   if (name.key.empty() && copies.size() == 1 && copies.begin()->second.empty() && !fates.know_standing &&
       found.keepers.size() > 1) {
@@ -219,7 +239,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   }
   if (name.key.empty() && std::erase_if(copies, is_another) > 0 && !copies.empty())
     remark("troth: this is {}, the last that was submitted through this folder, among {}\n",
-           list_names(copies, fates.disowned), names);
+           list_names(copies, fates.set_aside), names);
   std::erase_if(copies, [&](const auto& each) {
     return fates.disowned.contains(each.first) && name.key != hash_of_copy(each.first);
   });

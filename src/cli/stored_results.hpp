@@ -17,10 +17,14 @@ namespace troth::cli {
 // One that has a copy of the job's result, and no credentials.
 [[nodiscard]] std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job);
 
+// Whether each message and emitted file of that life is known to have had only one value.
+using PastTest = std::function<bool(const std::string& life)>;
+
 // Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no
 // copy. Those of jobs that any folder there knows to be deleted do not count. Throws if all are damaged or
 // provisional, or if `job` is an id and may mean another job. It may be ID@LIFE too.
 [[nodiscard]] std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
-                                                                 const fs::path& out);
+                                                                 const fs::path& out,
+                                                                 const PastTest& has_one_past);
 
 }  // namespace troth::cli

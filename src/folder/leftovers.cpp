@@ -249,14 +249,7 @@ void note_deletions(const fs::path& dir, const Deletions& deleted) {
       return life.empty() ? deleted.has_had_id(folder.filename()) : deleted.lives.contains(life);
     });
   }
-  change_deletions(dir, [&](Deletions& all) {
-    all.lives.add(deleted.lives);
-    all.superseded.add(deleted.superseded);
-    all.superseded_results.insert(deleted.superseded_results.begin(), deleted.superseded_results.end());
-    for (const std::string& hash : deleted.old_results) {
-      if (std::ranges::count(all.old_results, hash) == 0) all.old_results.push_back(hash);
-    }
-  });
+  change_deletions(dir, [&](Deletions& all) { all.hear(deleted); });
 }
 
 void revoke_deletions(const fs::path& dir, const Deletions& earlier, const Lives& done,

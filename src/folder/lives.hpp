@@ -46,10 +46,14 @@ struct Deletions {
   // hash.
   Lives superseded;
   std::set<std::string> superseded_results;
+  std::set<std::string> awaited_results;  // those of them whose own jobs are unfinished again
+  std::set<std::string> remade_results;   // those that were, until their jobs were done with them
 
   // `result` is "" if the job has none. For what is set aside, `id` is its name, and `life` is "" if only
   // that result goes.
   void add(const std::string& id, const std::string& life, const std::string& result);
+  // Adds what a folder must know of `news`, which is the last word on each result that it has.
+  void hear(const Deletions& news);
   // Forgets the oldest ids and hashes, if there are too many for one record.
   void trim();
   // Whether that life has been deleted, or is so old that this may have been forgotten.
@@ -60,7 +64,7 @@ struct Deletions {
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
 TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, early_ids, upgrade, superseded,
-           superseded_results)
+           superseded_results, awaited_results, remade_results)
 
 // For a record that names no life.
 [[nodiscard]] std::string name_early_life(const JobRecord& job, const Deletions& deleted);

@@ -9,6 +9,8 @@ namespace troth::keeper {
 
 namespace {
 
+constexpr std::string_view unlisted_mark = "-0";
+
 bool is_key(const std::string& text) {
   return !text.empty() && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
 }
@@ -47,8 +49,7 @@ void claim_emitted(SetAside& entry, const std::vector<const StrayCopy*>& tellers
       const auto annex = std::ranges::lower_bound(entry.annexes, hash, {}, hash_of);
       if (annex == entry.annexes.end() || hash_of(*annex) != hash) continue;
       const Blob& blob = annex->blobs.front();
-      // Between restores, each run may have given the name other bytes.
-      entry.emitted.push_back({{values.size() == 1 ? name : fmt::format("{:.8}-{}", hash, name), blob,
+      entry.emitted.push_back({{name_among_pasts(name, hash, values.size()), blob,
                                 blob.bytes - letter_line(entry.id, entry.life, true, name).size()},
                                annex->copies});
     }
@@ -68,6 +69,15 @@ JobName::JobName(const std::string& text) : id(text.substr(0, text.find('@'))) {
   if (id.size() == text.size()) return;
   key = text.substr(id.size() + 1);
   if (!is_key(key)) throw std::invalid_argument(fmt::format("'{}' is not a job's id, or ID@LIFE", text));
+}
+
+std::string JobName::life() const {
+  const bool is_marked = key.ends_with(unlisted_mark) && std::ranges::count(key, '-') == 2;
+  return is_marked ? key.substr(0, key.rfind('-')) : key;
+}
+
+std::string name_among_pasts(const std::string& name, const std::string& hash, std::size_t pasts) {
+  return pasts == 1 ? name : fmt::format("{:.8}-{}", hash, name);
 }
 
 std::string name_result(const std::string& id, const std::string& life, const std::string& hash) {
@@ -109,7 +119,7 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
     if (own.size() > 1) own.erase("");
     for (auto& [hash, entry] : own) {
       if (own.size() > 1) entry.name = name_result(entry.id, "", hash);
-      if (entry.state == "unlisted") entry.name += "-0";
+      if (entry.state == "unlisted") entry.name += unlisted_mark;
       claim_annexes(entry, annexes[entry.life]);
       claim_emitted(entry, hash.empty() ? annexes[entry.life] : results[hash]);
       entries.push_back(std::move(entry));

@@ -43,7 +43,13 @@ struct JobName {
   std::string key;  // what follows '@', or ""
 
   explicit JobName(const std::string& text);
+  // `key`, less the mark of unlisted letters.
+  [[nodiscard]] std::string life() const;
 };
+
+// Between restores, each run may have given an emitted file's name other bytes.
+[[nodiscard]] std::string name_among_pasts(const std::string& name, const std::string& hash,
+                                           std::size_t pasts);
 
 // For a result with that life, which may be "" or damaged.
 [[nodiscard]] std::string name_result(const std::string& id, const std::string& life,

@@ -664,7 +664,8 @@ void Coordinator::answer_waiters() {
     const auto found = jobs_.find(waiter.job);
     if (found == jobs_.end() || found->second->record().life != waiter.life) return true;
     const Job& job = *found->second;
-    const bool has_come = waiter.for_end ? job.ended() : job.accepted() && !job.is_telling_holders();
+    const bool has_come = waiter.for_end ? job.ended() && !repairer_.is_telling_fate_of(job)
+                                         : job.accepted() && !job.is_telling_holders();
     if (!has_come && job.count_letters(true) <= waiter.emitted_files && now() < waiter.since + 400ms)
       return false;
     waiter.reply(summary_of(job));

@@ -160,8 +160,22 @@ void Repairer::note_remade() {
   }
 }
 
+std::set<std::string> Repairer::awaited_results() const {
+  std::set<std::string> hashes;
+  for (const auto& [hash, stray] : pasts_) {
+    if (const Job* const job = job_of(stray); job != nullptr && !job->ended()) hashes.insert(hash);
+  }
+  return hashes;
+}
+
 std::uint64_t Repairer::count_fates() const {
-  return deleted_.count + superseded_.size() + superseded_results_.size() + remade_.size();
+  return deleted_.count + superseded_.size() + superseded_results_.size() + remade_.size() +
+         (2 * pasts_.size() - awaited_results().size());
+}
+
+bool Repairer::is_telling_fate_of(const Job& job) {
+  return std::ranges::any_of(pasts_, [&](const auto& each) { return job_of(each.second) == &job; }) &&
+         is_telling_fates();
 }
 
 bool Repairer::is_telling_fates() {
@@ -391,6 +405,8 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       Deletions gone = deleted_;
       for (const std::string& life : superseded_) gone.superseded.add(life);
       gone.superseded_results = superseded_results_;
+      gone.awaited_results = awaited_results();
+      gone.remade_results = remade_;
       for (const std::string& hash : remade_) {
         gone.superseded_results.erase(hash);
         std::erase(gone.old_results, hash);
@@ -457,6 +473,7 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
     const bool is_not_its_jobs = !is_early(stray.life) && job_of(stray) != nullptr && is_set_aside(stray);
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))
       superseded_results_.insert(stray.blob.hash);
+    if (stray.is_result && is_not_its_jobs) pasts_[stray.blob.hash] = {.job = stray.job, .life = stray.life};
     if (!stray.is_result || stray.life.empty() || !stray.is_sound) continue;
     // Terms go back with the catalog, so the order of lives alone proves nothing.
     const std::string other = latest_deleted(stray.job);

@@ -54,6 +54,8 @@ class Repairer {
   [[nodiscard]] bool is_first_canvassing();
   // Tells machines which results a stopped cluster may give for an id. Returns whether that is under way.
   [[nodiscard]] bool is_telling_fates();
+  // The same, if the job had a result before the catalog went back.
+  [[nodiscard]] bool is_telling_fate_of(const Job& job);
   // Enters what is set aside, and what machines may have that have not answered.
   void list_needs(Account& account);
 
@@ -95,6 +97,7 @@ class Repairer {
   [[nodiscard]] bool has_successor(const Stray& stray) const;
   void note_superseded();
   void note_remade();
+  [[nodiscard]] std::set<std::string> awaited_results() const;
   // Grows with what every folder must know of jobs and results that no longer stand, or stand again.
   [[nodiscard]] std::uint64_t count_fates() const;
   void guard_set_aside();
@@ -118,6 +121,7 @@ class Repairer {
   std::map<std::string, Lost> lost_;          // by life
   std::set<std::string> superseded_;          // those lives whose id another job has had since
   std::set<std::string> superseded_results_;  // by hash, where a life does not tell them from the job's
+  std::map<std::string, Stray> pasts_;        // those of them whose lives the catalog has, by hash
   std::set<std::string> once_superseded_;     // those that folders had from earlier coordinators
   std::set<std::string> remade_;              // those, or deleted ones, with which their jobs are done
   SetAsideCopier copier_{leadership_};

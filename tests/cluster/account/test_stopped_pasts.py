@@ -1,0 +1,46 @@
+"""What stopped folders give of a job that the catalog has gone back on."""
+
+import shutil
+
+from account.test_pasts import PastCase
+from harness import eventually
+
+
+class StoppedPastTest(PastCase):
+    def test_its_life_names_its_result_until_it_has_gone_another_way(self) -> None:
+        job, _ = self.set_result_aside()
+        self.troth("down")
+        self.assertEqual(self.troth("result", job, "--out", self.out), "1\n")
+        self.assertEqual(self.written(), {"out-0": b"monday"})
+        self.troth("up")
+        self.send("a", "in-0", b"tuesday")
+        self.kill_machines("m0", "m1", "m2")
+        for folder in (self.dir, *self.dir.glob("machines/*/kept")):
+            self.assertEqual(self.attempt("result", "--dir", folder, job, "--out", self.out)[:2], (1, ""))
+
+    def test_unlisted_files_are_read_by_their_name(self) -> None:
+        self.back_up_held_job()
+        self.converse(b"monday")
+        self.copy_backup_over()
+        name = self.await_entry()["name"]
+        for expected in ({b"monday"}, {b"monday", b"tuesday"}):
+            self.troth("down")
+            self.assert_refused(f"have {len(expected)} of", "result", "--dir", self.dir, name, "--out", self.out)
+            self.assertEqual(set(self.written().values()), expected)
+            shutil.rmtree(self.out)
+            self.troth("up")
+            self.troth("resume", "a")
+            self.converse(b"tuesday")
+
+    def test_a_holder_that_was_away_does_not_hide_a_result_that_is_made_again(self) -> None:
+        job, _ = self.set_result_aside()
+        entry = self.await_entry()
+        away = entry["copies"][0]["machine"]
+        eventually("it has heard", lambda: entry["result_blob"]["hash"] in (self.folder(away) / "deleted").read_text())
+        self.give_notice(away)
+        self.troth("resume", "a")
+        self.converse(b"monday", b"")
+        self.wait("a")
+        self.troth("down")
+        for name in ("a", job):
+            self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
