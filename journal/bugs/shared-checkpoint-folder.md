@@ -10,4 +10,4 @@
 
 **A second find.** A model testing the operator's tools moved a cluster's folder, and its job started from the root. A keeper now notes where its folder was, and takes its checkpoints along if no keeper is there any more. `test_checkpoints_follow_a_folder_that_is_moved` shows it.
 
-**Cost.** A copy of a keeper's folder, made beside the original, has no checkpoints under `--checkpoint-dir`.
+**Cost.** A keeper that is started with `--copy` has no checkpoints under `--checkpoint-dir`.

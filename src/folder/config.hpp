@@ -40,6 +40,7 @@ struct Config {
   bool one_disk = false;
   std::string failure_domain;
   std::string checkpoint_dir;
+  std::string last_checkpoint_dir;   // with which its keeper last ran
   bool leaves_checkpoints = false;   // there, even when its cluster ends for good
   bool outlives_lease = false;       // its folder stays when the command that it lasts for ends
   std::uint32_t grace_seconds = 30;  // from SIGTERM until it has stopped
@@ -53,7 +54,7 @@ struct Config {
 TROTH_JSON(Config, format, name, failure_domain, join, cluster, founding_machines, listen, advertise, subnet,
            ports, last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
            checkpoint_dir, leaves_checkpoints, outlives_lease, etcd_program, etcd_endpoints, etcd_authority,
-           etcd_certificate, etcd_key, home, copy, launched, one_disk, grace_seconds)
+           etcd_certificate, etcd_key, home, copy, launched, one_disk, grace_seconds, last_checkpoint_dir)
 
 // A value of Config::cluster, and how it begins in a cluster that 0.1.0 or 0.2.0 founded (see lineage.hpp).
 inline constexpr const char* not_yet_joined = "none";

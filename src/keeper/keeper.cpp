@@ -13,6 +13,7 @@
 #include "base/c_strings.hpp"
 #include "base/limits.hpp"
 #include "base/linux.hpp"
+#include "folder/checkpoint_folder.hpp"
 #include "folder/own_folder.hpp"
 #include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
@@ -44,31 +45,6 @@ bool should_found(const Machine& machine) {
       return false;
     }
   });
-}
-
-// Clusters may share credentials, names and a --checkpoint-dir, but never a keeper's own folder.
-fs::path make_checkpoint_folder(const fs::path& dir, const Config& config,
-                                const security::Credentials& credentials) {
-  fs::path folder = dir / "checkpoints";
-  if (!config.checkpoint_dir.empty()) {
-    const fs::path earlier =
-        fs::path(config.checkpoint_dir) / fmt::format("troth-{}-{}", credentials.cluster_id(), config.name);
-    const auto folder_for = [&](const std::string& keepers) {
-      Checksum place;
-      place.add(keepers + config.copy);
-      return fs::path(fmt::format("{}-{:.8}", earlier.string(), place.blob().hash));
-    };
-    folder = folder_for(fs::canonical(dir));
-    std::error_code ignored;
-    // A copy of a keeper leaves the original its checkpoints.
-    const bool has_moved =
-        !config.last_dir.empty() && !fs::exists(fs::path(config.last_dir) / config_file, ignored);
-    // `earlier` was its name under earlier versions.
-    if (!config.last_address.empty() && !fs::exists(folder))
-      fs::rename(has_moved ? folder_for(config.last_dir) : earlier, folder, ignored);
-  }
-  make_private_folder(folder);
-  return folder;
 }
 
 catalog::Options catalog_options(Machine& machine, bool founder) {
@@ -365,10 +341,11 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   const std::string boot = security::random_hex(8);
   const std::string kernel = read_text("/proc/sys/kernel/random/boot_id").value_or(boot);
   const std::string host = config.machines_on_host > 1 ? kernel : boot;
-  const fs::path checkpoints = make_checkpoint_folder(dir, config, credentials);
+  const CheckpointFolder checkpoints(dir, config, credentials);
   Config saved = config;
   saved.last_address = station.address();
   saved.last_dir = fs::canonical(dir);
+  if (!config.leaves_checkpoints) saved.last_checkpoint_dir = config.checkpoint_dir;
   Machine machine{.self = {plain_name(config.name), saved.last_address, boot, dir, ::getpid(), shape.nodes,
                            shape.workers, shape.cores, host, shape.domain_memory_bytes * shape.domains},
                   .config = config,
@@ -379,7 +356,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
                   .tls = tls,
                   .identity = ClusterIdentity(dir, saved, tls),
                   .join_probe = JoinProbe(credentials),
-                  .checkpoints = CheckpointStore(checkpoints)};
+                  .checkpoints = CheckpointStore(checkpoints.path())};
   machine.self.founds_at = founds_at(machine);
   machine.self.kernel = kernel;
   if (config.launched) machine.self.launched_on = boost::asio::ip::host_name();
@@ -389,6 +366,7 @@ void run_keeper(const fs::path& dir, Config config, RunOptions options) {
   machine.generation = generation;
   if (config.last_address != machine.self.address) refuse_clone(tls, dir, config);
   sign_lock(lock, dir);
+  checkpoints.bring_along();
   discard(machine.work_dir());
   forget_unkept_owners(dir);
   for (const fs::path& folder : {machine.work_dir(), dir / "logs", dir / catalog_folder})

@@ -1,0 +1,40 @@
+"""Checkpoints follow their keeper."""
+
+import shutil
+import unittest
+
+from account.test_checkpoints import ChainCase
+from isolation import isolate, shell
+
+
+class MovedCheckpointTest(ChainCase):
+    def stop_with_saved_work(self, *options: object) -> None:
+        self.up(2, *options)
+        self.chains("a", 2)
+        self.troth("hold", "a")
+        self.troth("down")
+
+    def test_a_moved_cluster_keeps_the_checkpoints_in_its_checkpoint_dir(self) -> None:
+        self.stop_with_saved_work("--checkpoint-dir", self.scratch / "saved")
+        self.dir = shutil.copytree(self.dir, self.scratch / "moved", symlinks=True)
+        self.troth("up", "--restored")
+        self.troth("resume", "a")
+        self.assert_none_began_again("a")
+
+    def test_they_go_to_each_new_checkpoint_dir(self) -> None:
+        self.stop_with_saved_work()
+        (disk := self.scratch / "disk").mkdir()
+        shell(f"mount -t tmpfs -o mode=700 disk {disk}")
+        self.addCleanup(shell, f"umount --lazy {disk}")
+        for folder in (disk, self.scratch / "saved"):
+            self.troth("up", "--checkpoint-dir", folder)
+            self.troth("down")
+        self.assertEqual([*disk.iterdir(), *self.on_disks("checkpoints/*")], [])
+        self.troth("up")
+        self.troth("resume", "a")
+        self.assert_none_began_again("a")
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
