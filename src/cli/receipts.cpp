@@ -28,6 +28,15 @@ std::string read_receipt(const fs::path& dir, const std::string& id) {
   return text.ends_with('\n') ? text.substr(0, text.size() - 1) : "";
 }
 
+std::map<std::string, std::string> all_receipts(const fs::path& dir) {
+  std::map<std::string, std::string> lives;
+  for (const fs::path& file : keeper::list_folder(dir / receipts_folder)) {
+    if (std::string life = file.extension() == ".life" ? read_receipt(dir, file.stem()) : ""; !life.empty())
+      lives[file.stem()] = std::move(life);
+  }
+  return lives;
+}
+
 void drop_receipt(const fs::path& dir, const std::string& id, const std::string& life) {
   if (read_receipt(dir, id) == life) keeper::discard(receipt_file(dir, id));
 }

@@ -11,6 +11,8 @@ namespace troth::cli {
 void keep_receipt(const fs::path& dir, const std::string& id, const std::string& life);
 // The life, or "".
 [[nodiscard]] std::string read_receipt(const fs::path& dir, const std::string& id);
+// Their lives, by id.
+[[nodiscard]] std::map<std::string, std::string> all_receipts(const fs::path& dir);
 // If it is for that life.
 void drop_receipt(const fs::path& dir, const std::string& id, const std::string& life);
 

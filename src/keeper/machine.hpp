@@ -47,6 +47,8 @@ struct Machine {
   std::atomic<bool> locked_out = false;         // the last coordinator had a later one
   std::set<std::uint16_t> etcd_ports;           // set once, before any job; no node may listen there
   std::map<std::string, AttemptAudit*> audits;  // by the attempt's token; the loop's
+  // The receipts that the latest `troth forget` has shown.
+  std::atomic<std::shared_ptr<const Json>> receipts{std::make_shared<const Json>(Json::object())};
 
   [[nodiscard]] bool joins_others() const {
     return config.join.size() > 1 || (config.join.size() == 1 && first_join != FirstJoin::itself);

@@ -385,6 +385,7 @@ Json Requests::forget(const Json& request) {
   // A catalog that answers needs no rebuilding, and its coordinator may yet refuse.
   const bool stalled = catalog_.store().get(leader_key, 2s).status != catalog::Status::ok;
   if (stalled && !request.value("may_rebuild", true)) return {{"again", "the catalog does not answer"}};
+  machine_.receipts = std::make_shared<const Json>(request.value("accepted", Json::object()));
   const std::string objection =
       stalled ? catalog_.give_up_on(request.at("machines"), request.value("force", false)) : "";
   if (!objection.empty()) throw Refusal(objection);

@@ -17,6 +17,7 @@
 #include "cli/commands/rekey.hpp"
 #include "cli/launch/lost_machines.hpp"
 #include "cli/paths.hpp"
+#include "cli/receipts.hpp"
 #include "cli/sides.hpp"
 #include "control/job_environment.hpp"
 #include "control/process.hpp"
@@ -351,6 +352,7 @@ Json try_to_forget(Client& client, const Names& machines, bool force, Duration p
                          {{"machines", machines},
                           {"force", force},
                           {"may_rebuild", stalled},
+                          {"accepted", all_receipts(client.dir())},
                           {"checks_names", checks_names && !stalled}},
                          stalled ? patience : std::min<Duration>(patience, 2s));
 }

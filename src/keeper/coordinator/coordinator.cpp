@@ -85,7 +85,14 @@ std::string Coordinator::digest_of(const Stored& stored) {
 
 std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines,
                                                  Machine& asker) {
-  return stalled_account(stored, stored.inventory, stored.members, machines, asker).describe_loss();
+  Account account = stalled_account(stored, stored.inventory, stored.members, machines, asker);
+  Lives known;
+  for (const JobRecord& job : stored.jobs) known.add(job.life);
+  for (const auto& [key, page] : stored.inventory) known.add(page.lot.life);
+  Names unheard = machines;
+  if (!stored.members.is_null()) std::erase(unheard, stored.members.value("departing", ""));
+  list_missed_jobs(*asker.receipts.load(), known, stored.deleted, unheard, account);
+  return account.describe_loss();
 }
 
 Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
@@ -269,7 +276,7 @@ void Coordinator::handle(const Json& request, const Reply& reply, Instant since)
         return reply(refusal("there is no machine " + name));
     }
   }
-  if (type == "forget") return forget(request.at("machines"), request.value("force", false), reply);
+  if (type == "forget") return forget(request, reply);
   if (type == "retire") return retire(request.at("machine"), request.value("others", Names()), reply);
   if (type == "delete" && request.value("set_aside", false)) return remove_set_aside(request, reply);
   handle_for_job(request, reply);
@@ -299,6 +306,8 @@ void Coordinator::handle_set_aside(const SetAside& entry, const Json& request, c
   if (type == "letters") return reply_from_catalog(list_emitted(entry, request, roster_), reply);
   if (request.value("inputs", false)) return reply({{"inputs", nullptr}});
   const bool has_any = !entry.result_blob.hash.empty() || (type == "wait" && !entry.emitted.empty());
+  if (!has_any && entry.state != "unlisted" && repairer_.is_canvassing())
+    return reply({{"again", "the machines are being asked what they keep"}});
   reply_from_catalog(has_any ? summarize(entry) : refusal(lack_of_result(entry)), reply);
 }
 
@@ -447,12 +456,14 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
   reply_if_current({{"lives", lives}}, reply);
 }
 
-void Coordinator::forget(const Names& machines, bool force, const Reply& reply) {
+void Coordinator::forget(const Json& request, const Reply& reply) {
+  const Names machines = request.at("machines");
   for (const std::string& name : machines) {
     if (roster_.is_up(name)) return reply(refusal(name + " is up; stop its keeper first"));
   }
-  if (!force) {
-    const Account account = departures_.account_for(Parting::forget, machines);
+  if (!request.value("force", false)) {
+    Account account = departures_.account_for(Parting::forget, machines);
+    repairer_.list_missed(request.value("accepted", Json::object()), account);
     if (!account.doubt().empty()) return reply({{"again", account.doubt()}});
     if (!account.lets_all_go()) return reply(refusal(account.describe_loss()));
   }

@@ -90,7 +90,7 @@ class Coordinator {
   void list_lives(const Json& request, const Reply& reply);
   // Null unless it is accepted. An empty `life` fits any.
   [[nodiscard]] Job* find_job(const std::string& id, const std::string& life) const;
-  void forget(const Names& machines, bool force, const Reply& reply);
+  void forget(const Json& request, const Reply& reply);
   // Answers with what must still happen before the machine can go. `others` will follow it, so jobs leave
   // them too.
   void retire(const std::string& machine, const Names& others, const Reply& reply);

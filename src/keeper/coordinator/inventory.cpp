@@ -22,6 +22,14 @@ std::string name_of_part(const Checkpoint& checkpoint, std::uint32_t part) {
   return fmt::format("{}-{}-{}", checkpoint.token, checkpoint.epoch, part);
 }
 
+void list_missed_jobs(const Json& receipts, const Lives& known, const Deletions& deleted,
+                      const Names& unheard, Account& account) {
+  for (const auto& [id, life] : receipts.get<std::map<std::string, std::string>>()) {
+    if (!is_early(life) && !known.contains(life) && !deleted.may_have(life))
+      account.enter({Need::Kind::set_aside, fmt::format("{}@{}", id, life), unheard});
+  }
+}
+
 Inventory::Inventory(Ledger& ledger, InventoryPages stored) : ledger_(ledger) {
   for (auto& [key, page] : stored) entries_[page.lot].pages[key] = std::move(page.holdings);
 }

@@ -6,6 +6,7 @@
 // cluster, or the item is no longer wanted.
 #pragma once
 
+#include "folder/lives.hpp"
 #include "keeper/coordinator/account.hpp"
 #include "keeper/membership/ledger.hpp"
 
@@ -37,6 +38,11 @@ TROTH_JSON(InventoryPage, lot, holdings)
 
 using InventoryPages = std::map<std::string, InventoryPage>;  // by key
 inline constexpr std::string_view inventory_prefix = "shown/";
+
+// Enters the jobs that are known only by a client's `receipts`, which are lives by id. The `unheard` may have
+// their results.
+void list_missed_jobs(const Json& receipts, const Lives& known, const Deletions& deleted,
+                      const Names& unheard, Account& account);
 
 class Inventory {
  public:

@@ -316,14 +316,32 @@ std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
   return group_strays(found);
 }
 
-void Repairer::list_needs(Account& account) {
-  if (account.are_dead()) take_inventory();
+Names Repairer::unheard_in(const Account& account) const {
   Names unheard;
   std::ranges::copy_if(account.machines(), std::back_inserter(unheard), [this](const std::string& name) {
     const Roster::Entry* const entry = leadership_.roster.find(name);
     return entry != nullptr && entry->state == "down" && strays_on(*entry) == nullptr;
   });
-  copier_.list_needs(set_aside(""), unheard, account);
+  return unheard;
+}
+
+void Repairer::list_missed(const Json& receipts, Account& account) const {
+  Names unheard = unheard_in(account);
+  std::erase(unheard, leadership_.roster.departing());
+  std::erase_if(unheard, [this](const std::string& name) {
+    const Report& report = leadership_.roster.find(name)->report;
+    return told_.contains(name) && !report.keeps_files;
+  });
+  Lives known = present_lives();
+  for (const Lot& lot : inventory_.lots(false)) {
+    if (!lot.life.empty()) known.add(lot.life);
+  }
+  list_missed_jobs(receipts, known, deleted_, unheard, account);
+}
+
+void Repairer::list_needs(Account& account) {
+  if (account.are_dead()) take_inventory();
+  copier_.list_needs(set_aside(""), unheard_in(account), account);
   if (!awaits_any()) return;
   account.enter({.kind = Need::Kind::unheard,
                  .holders = {account.machines().begin(), account.machines().end()},

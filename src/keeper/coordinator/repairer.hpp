@@ -58,6 +58,8 @@ class Repairer {
   [[nodiscard]] bool is_telling_fate_of(const Job& job);
   // Enters what is set aside, and what machines may have that have not answered.
   void list_needs(Account& account);
+  // See list_missed_jobs().
+  void list_missed(const Json& receipts, Account& account) const;
 
  private:
   // What a machine was last told.
@@ -103,6 +105,7 @@ class Repairer {
   void guard_set_aside();
   void take_inventory();
   [[nodiscard]] bool awaits_any() const;
+  [[nodiscard]] Names unheard_in(const Account& account) const;  // being down
   void note_answer(const std::string& machine, const Json& answer, std::vector<Stray> strays);
   void send(Release release);
 

@@ -375,7 +375,10 @@ class SplitTest(SetAsideCase):
         for own, other in (("m0", "m1"), ("m1", "m0")):
             self.troth("down")
             self.start_keepers(own)
-            self.troth("forget", other)
+            if names:
+                self.assert_refused(names[other], "forget", "--dir", self.dir, other)
+                self.assertFalse(self.status()["coordinator"] and not self.status()["problem"])
+            self.succeed("forget", "--dir", self.folder(own), other)  # which has no receipts
             names[own] = self.finish("a", own)
         self.troth("down")
         for own, name in names.items():

@@ -1,0 +1,14 @@
+# `forget` gave up a result that a restored catalog had never heard of
+
+- **Found by** the model that wrote the inventory, by reading.
+- **Showed as** exit 0 without `--force`, for the two holders of a done result. The catalog had gone back to before the job, and both had been down since.
+- **Cause.** The account knew of such a file only once a holder had shown it.
+- **Fix.** `forget` sends the receipts in its `--dir`. A job that they name, and that is neither listed, deleted nor in the inventory, gets a row whose holders are the machines that have not been heard.
+- **Test.** tests/cluster/account/test_receipts.py.
+- **Cost.** While a folder has the receipt of a job that is lost for good, `forget` through it needs `--force` for a machine that this coordinator has never heard.
+
+## Without a receipt
+
+Then nothing can tell. Take a backup of a stopped cluster. In one history it starts again without two machines. In the other it first does a job, whose result goes to those two, and the rest are restored.
+Every disk that can be asked has the same bytes in both. So `forget` refuses in both or in neither, and refusing means `--force` for any machine that dies while its cluster is stopped.
+That option would then also override the refusals that rest on evidence.
