@@ -98,12 +98,14 @@ std::string volume_of(const Member& self) {
   return self.kernel + " " + device;
 }
 
-std::string describe_sharing(const Member& one, const Member& other) {
+std::string describe_sharing(const Member& one, const Member& other, DiskPairs::Kinship kinship) {
   return fmt::format(
-      "{} and {} keep their folders on one file system ({}), so both copies of a result would be lost "
+      "{} and {} keep their folders on one {} ({}), so both copies of a result would be lost "
       "together. Give a new cluster a folder on each host's own disk, with --disk or the keeper's --dir. To "
       "rely on the shared one, repeat the command that started the keepers with --one-disk",
-      one.name, other.name, one.dir);
+      one.name, other.name,
+      kinship == DiskPairs::Kinship::proven ? "file system" : "file system or file server, as it seems",
+      one.dir);
 }
 
 }  // namespace troth::keeper

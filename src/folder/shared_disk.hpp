@@ -2,7 +2,7 @@
 // together. One keeper makes a file of a random name, and the other seeks it on its own file system.
 //
 // A file that shows proves that they share. One that does not proves nothing, and nothing could. But two
-// folders may look as if they shared, which is reason enough to prefer another.
+// folders may look as if they shared, and then only the user can say that they do not.
 #pragma once
 
 #include <map>
@@ -19,7 +19,8 @@ namespace troth::keeper {
 class HostCensus {
  public:
   void add(const Member& member);
-  [[nodiscard]] bool is_one_machine() const { return kernels_.size() < 2 && hosts_.size() < 2; }
+  [[nodiscard]] bool has_one_kernel() const { return kernels_.size() < 2; }
+  [[nodiscard]] bool is_one_machine() const { return has_one_kernel() && hosts_.size() < 2; }
 
  private:
   std::set<std::string> kernels_;
@@ -49,6 +50,7 @@ class DiskPairs {
 [[nodiscard]] std::string volume_of(const Member& self);
 
 // What is wrong if `one` and `other` share, and what to do about it.
-[[nodiscard]] std::string describe_sharing(const Member& one, const Member& other);
+[[nodiscard]] std::string describe_sharing(const Member& one, const Member& other,
+                                           DiskPairs::Kinship kinship = DiskPairs::Kinship::proven);
 
 }  // namespace troth::keeper

@@ -63,10 +63,10 @@ std::size_t BlobReplicator::machines_wanted() const {
   return charge_.copies.empty() && roster.count_up() > 1 ? 2 : 1;
 }
 
-bool BlobReplicator::is_one_machine() const {
+HostCensus BlobReplicator::take_census() const {
   HostCensus census;
   for (const auto& [name, entry] : leadership_.roster.entries()) census.add(entry.report.member);
-  return census.is_one_machine();
+  return census;
 }
 
 bool BlobReplicator::secure() const {
@@ -264,7 +264,9 @@ void BlobReplicator::advance() {
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
   try_->sources = having;
-  if (!is_one_machine()) try_->disks = leadership_.disks;
+  const HostCensus census = take_census();
+  try_->has_one_kernel = census.has_one_kernel();
+  if (!census.is_one_machine()) try_->disks = leadership_.disks;
   try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
   try_->has_met_all = leadership_.roster.any_suspect().empty();
   try_->rereads = must_reread_;
@@ -322,11 +324,12 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
               is_compared ? progress.disks->compare(caller, holders.front(), candidate.member) : none;
           kinship != none) {
         // Even where the user allows it, it comes after all the others.
-        if (kinship == likely || holders.front().one_disk || candidate.member.one_disk) {
+        if ((kinship == likely && progress.has_one_kernel) || holders.front().one_disk ||
+            candidate.member.one_disk) {
           last_resorts.insert(progress.asking);
           order.push_back(progress.asking);
         } else {
-          outcome.sharing = describe_sharing(holders.front(), candidate.member);
+          outcome.sharing = describe_sharing(holders.front(), candidate.member, kinship);
         }
         continue;
       }

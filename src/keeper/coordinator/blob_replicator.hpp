@@ -97,6 +97,7 @@ class BlobReplicator {
     std::vector<Candidate> candidates;
     Names sources;
     std::shared_ptr<DiskPairs> disks;  // none if the cluster is one machine
+    bool has_one_kernel = false;       // so that all disks look alike
     bool asks_all = false;             // that are up
     bool has_met_all = false;          // no machine was a suspect
     bool rereads = false;
@@ -119,7 +120,7 @@ class BlobReplicator {
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
   [[nodiscard]] bool should_spread();
   [[nodiscard]] std::size_t machines_wanted() const;
-  [[nodiscard]] bool is_one_machine() const;
+  [[nodiscard]] HostCensus take_census() const;
   void note_lacking(const Outcome& outcome, const Try& ended);
   void on_outcome(const Outcome& outcome, std::size_t wanted);
 

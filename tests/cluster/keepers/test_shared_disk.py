@@ -76,7 +76,7 @@ class SharedDiskTest(ClusterTest):
         for _ in range(3):
             self.assertIn("m2", self.finish())
 
-    def assert_lookalikes_come_last(self, *parts: pathlib.Path) -> None:
+    def assert_lookalikes_count_as_one(self, *parts: pathlib.Path) -> None:
         """Each keeper sees only its own of `parts`."""
         for index, part in enumerate(parts):
             self.keeper(index, self.shared, kernel="one", mounts=f"mount --bind {part} {self.shared}")
@@ -85,14 +85,22 @@ class SharedDiskTest(ClusterTest):
         self.troth("ready", "--machines", 3)
         for _ in range(6):
             self.assertIn("m2", self.finish())
+        self.troth("hold", blocked := self.submit_held())
+        eventually("the catalog is whole", lambda: len(self.status()["catalog"]["holders"]) == 3)
+        eventually("it is healed", lambda: not self.status()["catalog"]["healing"])
+        self.kill_machines("m2")
+        self.release()
+        self.troth("resume", blocked)
+        eventually("it has a result", lambda: (job := self.job(blocked))["result"] or "--one-disk" in job["waiting"])
+        self.assertFalse(self.job(blocked).get("result"), "it is done with both copies on one disk")
 
-    def test_containers_on_one_volume_are_a_last_resort(self) -> None:
+    def test_containers_on_one_volume_count_as_one(self) -> None:
         for name in "ab":
             (self.shared / name).mkdir()
-        self.assert_lookalikes_come_last(self.shared / "a", self.shared / "b")
+        self.assert_lookalikes_count_as_one(self.shared / "a", self.shared / "b")
 
-    def test_exports_of_one_server_are_a_last_resort(self) -> None:
-        self.assert_lookalikes_come_last(*(self.disk(name, f"filer:/{name}") for name in "ab"))
+    def test_exports_of_one_server_count_as_one(self) -> None:
+        self.assert_lookalikes_count_as_one(*(self.disk(name, f"filer:/{name}") for name in "ab"))
 
     def test_one_disk_is_only_a_last_resort(self) -> None:
         for index in range(2):
