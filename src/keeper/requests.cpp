@@ -8,6 +8,7 @@
 #include "control/acceptor.hpp"
 #include "control/checks.hpp"
 #include "dashboard/site.hpp"
+#include "folder/farewells.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/log_folder.hpp"
 #include "folder/own_folder.hpp"
@@ -174,9 +175,8 @@ bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json&
       connection->send({{"waiting", waiting}});
       return true;
     }
-    // So that a `troth retire` that is killed and repeated can tell this stop from a crash.
     for (const std::string& witness : request.value("witnesses", Names()))
-      run_logged([&] { machine_.caller.call(witness, "farewell", {{"name", machine_.self.name}}, 1s); });
+      run_logged([&] { machine_.caller.call(witness, "farewell", {{"stop", request.at("stop")}}, 1s); });
     const bool restarts = request.value("restart", false);
     if (restarts) rekeying_.allow_restart(request);
     machine_.restarts = restarts;
@@ -238,11 +238,11 @@ Json Requests::ping(const Json& request) {
               {"peers", request.contains("wants_peers") ? known_peers(machine_) : Names()},
               {"catalog", request.contains("wants_catalog") ? catalog_.news() : ""},
               {"retired", request.contains("wants_retired") && fs::exists(machine_.dir() / retired_file)}};
+  if (request.contains("wants_farewells")) answer["farewells"] = read_farewells(machine_.dir());
   if (request.contains("wants_volume")) answer["volume"] = volume_of(machine_.self);
   machine_.loop.ask([&] {
     answer.update({{"term", tree_.version().term}, {"hears_coordinator", tree_.hears_coordinator()}});
     if (request.contains("wants_greeters")) answer["greeters"] = greeters_;
-    if (request.contains("wants_farewells")) answer["farewells"] = farewells_;
   });
   return answer;
 }
@@ -251,7 +251,7 @@ Json Requests::compute(const Json& request) {
   const std::string type = request.at("type");
   if (type == "ping") return ping(request);
   if (type == "farewell") {
-    machine_.loop.ask([&] { farewells_.insert(request.at("name").get<std::string>()); });
+    note_farewell(machine_.dir(), request.at("stop"));
     return Json::object();
   }
   if (is_link_check(type)) return answer_link_check(machine_, request);
@@ -424,10 +424,7 @@ Json Requests::hello(const Json& request) {
     return {{"expelled", other_version_problem}};
   const std::string guide =
       request.value("referred", false) ? machine_.self.address : guide_for(request.value("address", ""));
-  machine_.loop.ask([&] {
-    greeters_[request.at("name")] = request.value("address", "");
-    farewells_.erase(request["name"].get<std::string>());
-  });
+  machine_.loop.ask([&] { greeters_[request.at("name")] = request.value("address", ""); });
   if (guide.empty()) catalog_.introduce(request.at("contact"));
   return {{"boot", machine_.self.boot},
           {"cluster", cluster},

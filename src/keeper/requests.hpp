@@ -74,7 +74,6 @@ class Requests {
   SpentInputs spent_inputs_;
   Rekeying rekeying_{machine_};
   std::map<std::string, std::string> greeters_;  // the address of each that has said hello; the loop's
-  std::set<std::string> farewells_;              // the machines that have said that they retire; the loop's
   std::shared_mutex keeping_;                    // shared while a provisional mark may be ahead of its file
 };
 

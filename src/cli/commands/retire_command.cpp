@@ -30,7 +30,7 @@ class Retirement {
     const fs::path note = client_.dir() / ("retiring-" + keeper::plain_name(machine_));
     if (const Names noted = keeper::read_addresses(note); noted.empty() || is_running(noted)) {
       stop(note);
-    } else if (may_have_crashed(noted)) {
+    } else if (may_have_crashed(noted, name_stop(note))) {
       keeper::discard(note);
       throw std::runtime_error(machine_ + " is down; start it, or use troth forget");
     }
@@ -46,12 +46,17 @@ class Retirement {
     return {std::next(noted.begin()), noted.begin() + std::min(std::ssize(noted), 1 + most_witnesses)};
   }
 
-  [[nodiscard]] bool may_have_crashed(const Names& noted) const {
+  // A machine of that name may have retired before.
+  [[nodiscard]] std::string name_stop(const fs::path& note) const {
+    return fmt::format("{}@{}", machine_, fs::last_write_time(note).time_since_epoch().count());
+  }
+
+  [[nodiscard]] bool may_have_crashed(const Names& noted, const std::string& stop) const {
     const auto has_seen_it_go = [&](const std::string& witness) {
       try {
         const Json answer =
             keeper::Connection(client_.tls(), witness).call("ping", {{"wants_farewells", true}});
-        return std::ranges::count(answer.value("farewells", Names()), machine_) > 0;
+        return std::ranges::count(answer.value("farewells", Names()), stop) > 0;
       } catch (const keeper::NetworkError&) {
         return false;
       }
@@ -118,7 +123,8 @@ class Retirement {
     }
     keeper::Connection keeper(client_.tls(), address);
     replace_whole_file(note, fmt::format("{}\n", fmt::join(addresses, "\n")));
-    std::string waiting = stop_keeper(keeper, {{"retire", true}, {"witnesses", witnesses_among(addresses)}});
+    std::string waiting = stop_keeper(
+        keeper, {{"retire", true}, {"stop", name_stop(note)}, {"witnesses", witnesses_among(addresses)}});
     if (!waiting.empty()) keeper::discard(note);
     return waiting;
   }
