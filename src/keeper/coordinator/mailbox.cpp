@@ -228,10 +228,13 @@ void Mailbox::write(std::uint32_t page, const std::vector<Blob>& fresh) {
   if (is_erased_) return;
   const Action show =
       [this, &writing = writings_.emplace_back(Writing{sent_.places.size(), emitted_.places.size()})] {
+        std::vector<Action> due;
         for (writing.is_over = true; !writings_.empty() && writings_.front().is_over; writings_.pop_front()) {
           sent_.recorded = writings_.front().sent;
           emitted_.recorded = writings_.front().emitted;
+          std::ranges::move(writings_.front().waiters, std::back_inserter(due));
         }
+        for (const Action& then : due) then();
         leadership_.wake();
       };
   leadership_.ledger.write(mail_key(life_, page), pages_[page].text(),
@@ -239,6 +242,10 @@ void Mailbox::write(std::uint32_t page, const std::vector<Blob>& fresh) {
                              recorded_copies_[page] = copies;
                              fresh.empty() ? show() : tell_holders(page, fresh, show);
                            }));
+}
+
+void Mailbox::after_writes(Action then) {
+  writings_.empty() ? then() : writings_.back().waiters.push_back(std::move(then));
 }
 
 // Any later try removes the marks too.

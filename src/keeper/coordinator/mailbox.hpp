@@ -35,6 +35,8 @@ class Mailbox {
   [[nodiscard]] std::vector<Letter> named(bool is_emitted, const std::string& name);
   [[nodiscard]] std::vector<Letter> after(bool is_emitted, std::size_t seen);
 
+  // Runs `then` once every letter that has been written so far counts as recorded.
+  void after_writes(Action then);
   // Has the copies checked and made again, if that is due.
   void repair();
   // Nothing is written afterwards.
@@ -66,6 +68,7 @@ class Mailbox {
     std::size_t sent = 0;
     std::size_t emitted = 0;
     bool is_over = false;
+    std::vector<Action> waiters{};
   };
 
   [[nodiscard]] Kind& kind(bool is_emitted) { return is_emitted ? emitted_ : sent_; }
