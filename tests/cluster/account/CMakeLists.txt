@@ -30,3 +30,4 @@ troth_cluster_test(account_resting_jobs -m unittest -v test_resting_jobs.Resting
 troth_cluster_test(account_moved_checkpoints test_moved_checkpoints.py)
 troth_cluster_test(account_receipts test_receipts.py)
 troth_cluster_test(account_farewells -m unittest -v test_farewells.FarewellTest)
+troth_cluster_test(account_stopped_pasts -m unittest -v test_stopped_pasts.StoppedPastTest)
