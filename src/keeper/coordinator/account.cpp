@@ -10,6 +10,8 @@ namespace troth::keeper {
 
 std::string Need::describe() const {
   const std::string more = detail.empty() ? "" : ": " + detail;
+  const std::string read =
+      readers.empty() ? "" : fmt::format(", which job {} reads in place,", *readers.begin());
   switch (kind) {
     case Kind::attempt:
       return fmt::format("job {} {}", owner, detail);
@@ -24,9 +26,9 @@ std::string Need::describe() const {
     case Kind::cluster:
       return detail;
     case Kind::inputs:
-      return fmt::format("the inputs of job {} must be copied{}", owner, more);
+      return fmt::format("the inputs of job {}{} must be copied{}", owner, read, more);
     case Kind::result:
-      return fmt::format("the result of job {} must be copied{}", owner, more);
+      return fmt::format("the result of job {}{} must be copied{}", owner, read, more);
     case Kind::letters:
       return fmt::format("the messages and emitted files of job {} must be copied{}", owner, more);
     case Kind::set_aside:
@@ -55,9 +57,41 @@ bool Account::is_met(const Need& need) const {
          std::cmp_greater_equal(copies, std::clamp<std::size_t>(remainder_.machines, 1, wanted));
 }
 
-void Account::enter(const Need& need) {
+// Any other parting takes the disk whether or not it is waited for.
+std::string Account::describe_crowding(const Need& need) const {
+  if (parting_ != Parting::retire || need.kind < Need::Kind::checkpoint) return "";
+  std::set<std::string> before;
+  std::set<std::string> after;
+  for (const auto& [name, label] : need.failure_domains) {
+    const bool stays =
+        !machines_.contains(name) && remainder_.is_up(name) && std::ranges::count(need.checked, name) > 0;
+    if (stays) after.insert(label);
+    if (stays || machines_.contains(name)) before.insert(label);
+  }
+  if (after.size() != 1 || before == after) return "";
+  for (const auto& [label, away] : remainder_.failure_domains) {
+    if (after.contains(label) || (away.empty() && !need.may_spread)) continue;
+    return "its other copies are in one failure domain" +
+           (away.empty() ? "" : fmt::format(" while {} is away; start it, or use troth forget", away));
+  }
+  return "";
+}
+
+void Account::note_reader(Need::Kind kind, const std::string& owner, const std::string& reader) {
+  readers_[{kind, owner}].insert(reader);
+}
+
+void Account::enter(Need need) {
   if (parting_ == Parting::halt && need.kind > Need::Kind::group && need.kind != Need::Kind::cluster) return;
-  if (!concerns(need.holders) || (!need.is_being_checked && is_met(need))) return;
+  if (!concerns(need.holders)) return;
+  for (const std::string& name : need.holders)
+    need.failure_domains[name] = remainder_.failure_domain_of(name);
+  if (!need.is_being_checked && is_met(need)) {
+    need.detail = describe_crowding(need);
+    if (need.detail.empty()) return;
+  }
+  if (const auto found = readers_.find({need.kind, need.owner}); found != readers_.end())
+    need.readers = found->second;
   // No record names what is set aside, so its loss would go untold once its machine had retired.
   const bool counts_damaged = need.kind == Need::Kind::set_aside && parting_ == Parting::retire;
   for (const std::string& name : need.holders) {

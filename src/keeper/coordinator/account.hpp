@@ -39,6 +39,11 @@ struct Need {
   Names checked{};                // those that have shown theirs since anything last happened to them
   bool is_settled = false;        // a later coordinator would find those
   bool is_being_checked = false;  // so `checked` is yet to come
+  bool may_spread = false;        // a machine that is up has yet to be offered a copy
+
+  // The account fills these in.
+  std::map<std::string, std::string> failure_domains{};  // of the holders
+  std::set<std::string> readers{};  // the jobs that read it in place. They follow it once it is settled.
 
   // Why its holders must stay.
   [[nodiscard]] std::string describe() const;
@@ -50,6 +55,9 @@ class Account {
   struct Remainder {
     std::size_t machines = 1;                       // up or not
     std::function<bool(const std::string&)> is_up;  // and is one of them
+    // Their failure domains, each with a machine there that is away, or "".
+    std::map<std::string, std::string> failure_domains{};
+    std::function<std::string(const std::string&)> failure_domain_of = [](const std::string&) { return ""; };
   };
 
   Account(Parting parting, const Names& machines, Remainder remainder);
@@ -60,7 +68,9 @@ class Account {
   [[nodiscard]] const std::set<std::string>& machines() const { return machines_; }
   // A row with other holders need not be entered.
   [[nodiscard]] bool concerns(const Names& holders) const;
-  void enter(const Need& need);
+  // Job `reader` reads the inputs or the result of `owner` in place. Requires: that row is yet to be entered.
+  void note_reader(Need::Kind kind, const std::string& owner, const std::string& reader);
+  void enter(Need need);
 
   // What keeps the machine, or null if it may go.
   [[nodiscard]] const Need* need_of(const std::string& machine) const;
@@ -72,12 +82,15 @@ class Account {
 
  private:
   [[nodiscard]] bool is_met(const Need& need) const;
+  // Why its copies would be left in one failure domain when they need not be, or "".
+  [[nodiscard]] std::string describe_crowding(const Need& need) const;
 
   Parting parting_;
   std::set<std::string> machines_;
   Remainder remainder_;
   std::map<std::string, Need> unmet_;  // by machine
   std::set<std::string> stranded_;     // owners
+  std::map<std::pair<Need::Kind, std::string>, std::set<std::string>> readers_;
   std::string doubt_;
 };
 

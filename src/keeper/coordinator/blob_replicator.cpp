@@ -95,12 +95,14 @@ void BlobReplicator::list_need(Account& account, Need need) {
   const bool is_recorded = need.is_settled || need.holders == own;
   std::ranges::copy(own.empty() ? charge_.hints : own, std::back_inserter(need.holders));
   for (const auto& [name, condition] : conditions_) need.holders.push_back(name);
+  need.holders.insert(need.holders.end(), relieved_.begin(), relieved_.end());
   // The next try asks those that leave.
   if (charge_.recorded && out_of_reach() && judged_version_ != roster.version() && !account.are_dead())
     std::ranges::copy(account.machines(), std::back_inserter(need.holders));
   if (!account.concerns(need.holders)) return;
   need.detail = problem_;
   need.checked = confirmed();
+  need.may_spread = judged_version_ != roster.version();
   // The last other machine goes on sharing files until the one that stays has read them and taken them over.
   const bool is_sharing = account.parting() == Parting::retire && account.concerns(need.checked);
   need.is_settled = is_recorded && secure() && !is_sharing;
@@ -196,10 +198,29 @@ bool BlobReplicator::should_spread() {
   if (std::exchange(spread_version_, roster.version()) == roster.version() ||
       tried_version_ == roster.version() || roster.count_failure_domains() < 2)
     return false;
+  return is_in_one_domain();
+}
+
+bool BlobReplicator::is_in_one_domain() const {
   std::set<std::string> labels;
-  for (const auto& [name, condition] : conditions_)
-    labels.insert(roster.find(name)->report.member.failure_domain);
+  for (const auto& [name, condition] : conditions_) {
+    if (const Roster::Entry* const entry = leadership_.roster.find(name))
+      labels.insert(entry->report.member.failure_domain);
+  }
   return labels.size() == 1;
+}
+
+// The account may want such a machine to stay, with its copy, until another domain has one.
+void BlobReplicator::note_relieved() {
+  if (!secure() || !is_in_one_domain()) return relieved_.clear();
+  const auto label_of = [this](const std::string& name) {
+    return leadership_.roster.find(name)->report.member.failure_domain;
+  };
+  for (const Copy& copy : charge_.copies) {
+    if (leadership_.roster.is_up(copy.machine) && is_leaving(copy.machine) &&
+        label_of(copy.machine) != label_of(conditions_.begin()->first))
+      relieved_.insert(copy.machine);
+  }
 }
 
 // A very thin link still carries heartbeats, and keeps a call alive for as long as the copy takes.
@@ -423,6 +444,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   const std::string shortfall = wanted > 1 ? leadership_.catalog_shortfall() : "";
   complete_ = conditions_.size() == wanted && shortfall.empty();
   if (complete_) {
+    note_relieved();
     charge_.copies = outcome.copies;
     problem_.clear();
     retry_at_ = {};
@@ -448,7 +470,9 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
 
 void BlobReplicator::list_kept(const std::string& machine, Names& names) const {
   // The last other machine may yet stay.
-  if (!busy() && secure() && conditions_.size() > 1 && !conditions_.contains(machine)) return;
+  if (!busy() && secure() && conditions_.size() > 1 && !conditions_.contains(machine) &&
+      !relieved_.contains(machine))
+    return;
   for (const Blob& blob : charge_.blobs) names.push_back(kept_name(charge_.job, blob));
 }
 

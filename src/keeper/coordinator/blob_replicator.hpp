@@ -118,7 +118,9 @@ class BlobReplicator {
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
   [[nodiscard]] std::vector<Candidate> candidates(const Names& having) const;
+  [[nodiscard]] bool is_in_one_domain() const;
   [[nodiscard]] bool should_spread();
+  void note_relieved();
   [[nodiscard]] std::size_t machines_wanted() const;
   [[nodiscard]] HostCensus take_census() const;
   void note_lacking(const Outcome& outcome, const Try& ended);
@@ -129,6 +131,8 @@ class BlobReplicator {
   Lifetime lifetime_;
   std::map<std::string, std::string> conditions_;  // of each holder, when its copy was confirmed
   bool complete_ = false;                          // there were as many as were wanted
+  std::set<std::string>
+      relieved_;  // former holders that are leaving, while the copies are in one failure domain
   std::shared_ptr<Try> try_;
   std::optional<Instant> out_of_reach_since_;
   std::string lost_hash_;

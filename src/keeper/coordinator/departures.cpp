@@ -20,6 +20,18 @@ bool rests_with_groups(const Job& job) {
   return !job.ended() && job.attempt() == nullptr && job.record().groups.checkpoints > 0;
 }
 
+void list_readings(const Job& job, Account& account) {
+  if (job.attempt() == nullptr) return;
+  const Submission& submission = job.record().submission;
+  for (const auto& [name, source] : submission.sources)
+    account.note_reader(Need::Kind::result, JobName(source.job).id, submission.id);
+  const auto is_placed = [&](const auto& input) {
+    return job.attempt()->whereabouts.holders.contains(input.second.hash);
+  };
+  if (!job.attempt()->whereabouts.holders.empty() && std::ranges::any_of(submission.inputs, is_placed))
+    account.note_reader(Need::Kind::inputs, submission.id, submission.id);
+}
+
 }  // namespace
 
 Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySequence& active,
@@ -61,13 +73,18 @@ void Departures::take_census() {
   std::size_t newcomers = 0;
   std::optional<std::uint64_t> last_job;
   remaining_ = staying_ = 0;
+  remaining_domains_.clear();
   for (const auto& [name, entry] : roster.entries()) {
     const double notice = entry.report.notice_seconds;
     newcomers += known_.insert(name).second ? 1U : 0U;
     if ((entry.state != "up" || notice > 0) && !replaced_.contains(name))
       absent.emplace(entry.down_since, name);
     if (notice > 0) noticed_[name] = entry.report.member.boot;
-    if (!has_had_notice(entry) && !roster.is_retiring(name)) ++remaining_;
+    if (!has_had_notice(entry) && !roster.is_retiring(name)) {
+      ++remaining_;
+      std::string& away = remaining_domains_[entry.report.member.failure_domain];
+      if (entry.state != "up") away = name;
+    }
     if (entry.state == "down") continue;
     if (!roster.is_retiring(name)) {
       ++staying_;
@@ -208,7 +225,14 @@ Account Departures::account_for(Parting parting, const Names& machines) {
   take_census();
   // A machine that is forgotten is no reason to wait for one that is leaving, which waits for its own files.
   const auto is_up = parting == Parting::forget ? &Roster::is_up : &Roster::stays;
-  Account account(parting, machines, {remaining_, std::bind_front(is_up, &leadership_.roster)});
+  const auto failure_domain_of = [&roster = leadership_.roster](const std::string& name) {
+    const Roster::Entry* const entry = roster.find(name);
+    return entry == nullptr ? "" : entry->report.member.failure_domain;
+  };
+  Account account(
+      parting, machines,
+      {remaining_, std::bind_front(is_up, &leadership_.roster), remaining_domains_, failure_domain_of});
+  for (const auto& [sequence, job] : active_) list_readings(*job, account);
   if (parting == Parting::retire && !trials_) trials_.emplace(leadership_);
   // A busy cluster always has a new job that is yet to start.
   std::uint64_t last_tried = 0;

@@ -81,6 +81,7 @@ class Departures {
   std::set<std::string>
       replaced_;  // those for which a new machine has joined while they were away or leaving
   Instant next_drop_;
+  std::map<std::string, std::string> remaining_domains_;  // as in an Account's Remainder
 };
 
 }  // namespace troth::keeper

@@ -62,6 +62,7 @@ void Job::list_needs(Account& account) {
     std::ranges::copy(each->checkpointed_on, std::back_inserter(whole.holders));
   std::erase_if(whole.holders, [&](const std::string& name) { return !account.machines().contains(name); });
   whole.is_being_checked = account.parting() == Parting::forget && shelter_.version != roster.version();
+  whole.may_spread = !current_ && shelter_.version != roster.version();
   whole.is_settled = writes_ == 0 && whole.holders.empty();
   if (shelter_.holders.empty()) account.enter(whole);
   for (const Names& holders : shelter_.holders) {

@@ -1,16 +1,18 @@
-"""Every kind of row in the account, against every way in which a machine goes."""
+"""Every kind of row in the account, against every way in which a machine goes, and the upkeep of its disk."""
 
 import functools
 import os
 import pathlib
 import re
+import shutil
 import signal
 import unittest
 from typing import Callable, NamedTuple
 
 from giving_way.test_giving_way import LONG_GRACE
 from harness import BIN, PATIENCE_SECONDS, decay, eventually
-from large_data.striped import StripedCase
+from isolation import isolate, shell
+from large_data.striped import STRIPES, StripedCase
 from lives.test_set_aside import SetAsideCase
 from mail.test_mail import PEN_PAL, MailCase
 from test_checkpoints import ChainCase
@@ -57,7 +59,8 @@ class Stocked(ChainCase, SetAsideCase, MailCase):
         return check
 
     def keep_work(self, job: str, count: int, *words: str, held: bool) -> Callable[[], None]:
-        self.chains(job, count, *words, options=("--machines", count, "--env", "TROTH_CHECKPOINT_MS=300"))
+        source = ("--input", "x=@a/stripes") * ("reads" in words)
+        self.chains(job, count, *words, options=("--machines", count, "--env", "TROTH_CHECKPOINT_MS=300", *source))
         self.await_checkpoint(job)
         check = functools.partial(self.assert_none_began_again, job)
         return self.hold(job, check) if held else check
@@ -73,9 +76,13 @@ class Stocked(ChainCase, SetAsideCase, MailCase):
         self.troth("hold", job)
         return resume_and_check
 
-    def cross(self, operation: Callable[[], None]) -> None:
-        self.up(len(OLD), *LONG_GRACE)
-        checks = {name: kind.keep(self) for name, kind in KINDS.items()}
+    def cross(self, operation: Callable[[], None], holders: int = len(OLD)) -> None:
+        self.up(holders, *LONG_GRACE)
+        checks = {}
+        for name, kind in KINDS.items():
+            if name == "attempt":
+                self.troth("up", "--machines", len(OLD))
+            checks[name] = kind.keep(self)
         self.troth("up", "--machines", 2 * len(OLD))
         self.settle()
         operation()
@@ -93,7 +100,7 @@ class Kind(NamedTuple):
 
 # In the order in which they are made, since the last two take every machine.
 KINDS = {
-    "set_aside": Kind(Stocked.keep_set_aside, "kept/*/aside.*"),
+    "set_aside": Kind(Stocked.keep_set_aside, "kept/*/aside.*", b"{"),
     "result": Kind(Stocked.keep_result, "kept/*/a.*"),
     "letters": Kind(Stocked.keep_letters, "kept/*/letters.*", b"{"),
     "inputs": Kind(Stocked.keep_inputs, "kept/*/inputs.*", b"figures"),
@@ -101,7 +108,7 @@ KINDS = {
     "checkpoint": Kind(lambda case: case.keep_work("saved", 1, held=True), "checkpoints/saved/files/*"),
     "group_checkpoint": Kind(lambda case: case.keep_work("held", 2, "groups", held=True), "checkpoints/held%*/files/*"),
     "cluster": Kind(Stocked.keep_cluster),
-    "attempt": Kind(lambda case: case.keep_work("runs", 1, held=False)),
+    "attempt": Kind(lambda case: case.keep_work("runs", 1, "reads", held=False)),  # the result, in place
     "group": Kind(lambda case: case.keep_work("groups", 2, "groups", held=False)),
 }
 
@@ -184,6 +191,68 @@ class LossTest(Stocked):
             check()
 
 
+class UpkeepTest(Stocked):
+    def test_scrub(self) -> None:
+        """One copy of each kind is damaged. The other's machine may go only once that has been mended."""
+
+        def damage() -> None:
+            sound = {}
+            for kind in filter(lambda kind: kind.files, KINDS.values()):
+                for file in self.folder("m0").glob(kind.files):
+                    if (contents := file.read_bytes()) and contents.startswith(kind.start):
+                        decay(file)
+                        sound[file] = contents
+            # Checkpoints are read only every few hours, or before a holder goes.
+            kept = {file.name: contents for file, contents in sound.items() if file.match("kept/*/*")}
+            for file in sound:
+                os.utime(file)
+            for name, contents in kept.items():
+                eventually("it is mended", lambda: self.contents_of(name) == [contents] * 2)
+            self.troth("retire", "--timeout", PATIENCE_SECONDS, *OLD[1:])
+            self.wipe(*OLD[1:])
+
+        self.cross(damage, 2)
+
+    def contents_of(self, name: str) -> list[bytes]:
+        return [file.read_bytes() for file in self.dir.glob(f"machines/*/kept/*/{name}")]
+
+    def test_make_room(self) -> None:
+        def offer_too_much() -> None:
+            shell(f"mount -o remount,size={shutil.disk_usage(self.dir).used + (700 << 20)} disk {self.dir}")
+            job = self.troth("submit", "--machines", 1, "--", STRIPES, "write", 260).strip()
+            eventually("its second copy does not fit", lambda: "the disk is full" in self.job(job)["waiting"])
+            self.troth("cancel", job)
+            shell(f"mount -o remount,size=8g disk {self.dir}")
+
+        self.dir.mkdir()
+        shell(f"mount -t tmpfs -o mode=700,size=8g disk {self.dir}")
+        self.addCleanup(shell, f"umount --lazy {self.dir}")
+        self.cross(offer_too_much)
+
+
+class DomainTest(Stocked):
+    def test_the_last_copy_in_a_failure_domain_stays_while_its_neighbour_is_away(self) -> None:
+        self.up(6, "--failure-domains", 2)
+        labels = {each["name"]: each["failure_domain"] for each in self.settle()["machines"]}
+        voters = [labels[name] for name in self.status()["catalog"]["holders"]]
+        rack = {name for name, label in labels.items() if label == min(set(labels.values()), key=voters.count)}
+        done = self.wait(self.submit())
+        (holder,) = rack & {copy["machine"] for copy in done["result_copies"]}
+        for name in rack - {holder}:
+            self.kill_machines(name)
+            eventually("it is left behind", lambda: name not in self.settle()["catalog"]["holders"])
+
+        def is_told() -> bool:
+            status, _, errors = self.attempt("retire", "--dir", self.dir, "--timeout", 3, holder)
+            self.assertEqual(status, 1)
+            return "in one failure domain while" in errors
+
+        eventually("retire says why", is_told)
+        self.troth("up")
+        self.troth("retire", "--timeout", PATIENCE_SECONDS, holder)
+        self.assertTrue(rack - {holder} & set(self.on_disks(f"kept/*/*.{done['result_blob']['hash']}")))
+
+
 class TableTest(unittest.TestCase):
     def enumerators(self, name: str) -> set[str]:
         code = re.sub("//.*", "", ACCOUNT.read_text())
@@ -195,3 +264,8 @@ class TableTest(unittest.TestCase):
     def test_every_way_of_going_has_a_test(self) -> None:
         tests = {*vars(MoveTest), *vars(LossTest)}
         self.assertLessEqual({f"test_{name}" for name in self.enumerators("Parting")}, tests)
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
