@@ -8,6 +8,9 @@
 
 namespace troth::keeper {
 
+inline constexpr std::ptrdiff_t most_copied_at_once =
+    64;  // replicators of one owner, since each takes a thread
+
 // Makes the request of all at once. Another thread then tells `then` whether all have answered.
 void tell_each(const Leadership& leadership, const Names& machines, const std::string& type,
                const Json& request, const std::function<void(bool)>& then);

@@ -4,12 +4,6 @@
 
 namespace troth::keeper {
 
-namespace {
-
-constexpr std::ptrdiff_t most_copied_at_once = 64;  // each takes a thread
-
-}  // namespace
-
 BlobReplicator& KeptFiles::add(const KeptFile& file, Names hints, bool recorded) {
   return files_
       .try_emplace(file.blobs.front().hash, leadership_,

@@ -4,12 +4,6 @@
 
 namespace troth::keeper {
 
-namespace {
-
-constexpr std::ptrdiff_t max_set_aside_repairs = 4;
-
-}  // namespace
-
 bool SetAsideCopier::lacks_a_copy(const KeptFile& file) const {
   const Roster& roster = leadership_.roster;
   std::set<std::string> holders;
@@ -101,7 +95,7 @@ bool SetAsideCopier::advance() {
       continue;
     }
     const bool was_busy = replicator.busy();
-    if (was_busy || busy < max_set_aside_repairs) replicator.advance();
+    if (was_busy || busy < most_copied_at_once) replicator.advance();
     if (!was_busy && replicator.busy()) ++busy;
     const bool is_secure = replicator.secure();
     if (!std::exchange(repair->was_secure, is_secure) && is_secure) any_secured = true;
