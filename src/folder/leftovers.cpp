@@ -104,7 +104,8 @@ void change_deletions(const fs::path& dir, const std::function<void(Deletions&)>
   const Json before = all;
   change(all);
   const catalog::Reserve reserve(dir / deletions_file, deletions_growth);
-  if (Json(all) != before) reserve.replace(to_text(all), with_checksum);
+  // Every backup has the file, so that one which is copied over the folder undoes later deletions.
+  if (Json(all) != before || !fs::exists(dir / deletions_file)) reserve.replace(to_text(all), with_checksum);
   reserve.refill();
 }
 

@@ -44,3 +44,13 @@ class StoppedPastTest(PastCase):
         self.troth("down")
         for name in ("a", job):
             self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
+
+    def test_a_backup_undoes_a_deletion_before_the_cluster_has_started(self) -> None:
+        self.up(2)
+        self.finish("a", "monday")
+        self.back_up("m0", "m1")
+        self.troth("up")
+        self.troth("delete", "a")
+        self.troth("down")
+        shutil.copytree(self.scratch / "backup", self.dir / "machines", dirs_exist_ok=True)
+        self.assertEqual(self.troth("result", "a"), "monday\n")
