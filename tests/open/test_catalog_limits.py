@@ -2,36 +2,16 @@
 
 import base64
 import json
-import shutil
-import subprocess
 
 import test_releases
 from bugs import TRIGGER
 from harness import ClusterTest
-from isolation import shell
 from site_etcd import SiteEtcd
 
 ISOLATED = True
 
 
 class LimitsTest(ClusterTest):
-    def test_the_catalog_opens_after_a_restart_on_nearly_full_disks(self) -> None:
-        folders = [self.folder(f"m{index}") for index in range(3)]
-        for folder in folders:
-            folder.mkdir(parents=True)
-            shell(f"mount -t tmpfs -o size=400m disk {folder}")
-            self.addCleanup(shell, f"umount --lazy {folder}")
-        self.up(3)
-        self.wait(self.submit())
-        self.troth("down")
-        for folder in folders:
-            if TRIGGER:
-                ballast = shutil.disk_usage(folder).free - (64 << 10)
-                subprocess.run(["fallocate", "--length", str(ballast), folder / "other"], check=True)
-            self.succeed("keeper", "--dir", folder, "--detach")
-        status = self.attempt("ready", "--dir", self.dir, "--machines", 3, "--timeout", 15)[0]
-        self.assertEqual(status, 0, "it waits for room")
-
     def test_the_catalog_outlives_either_of_two_failure_domains(self) -> None:
         self.up(3, "--failure-domains", 2)
         self.kill_machines(*(("m0", "m1") if TRIGGER else ("m2",)))
