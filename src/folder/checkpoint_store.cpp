@@ -2,6 +2,7 @@
 
 #include "base/limits.hpp"
 #include "control/loop.hpp"
+#include "folder/checked_note.hpp"
 #include "launch/memory_room.hpp"
 
 #include <fmt/format.h>
@@ -24,24 +25,9 @@ std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
   return names;
 }
 
-// One changed digit could name another checkpoint's manifest, which would pass its own check.
-std::string checksum_of(const Json& part) {
-  Checksum checksum;
-  checksum.add(to_text(part));
-  return checksum.blob().hash;
-}
-
-std::string encode_index(Json part) {
-  part["checksum"] = checksum_of(part);
-  return to_text(part);
-}
-
 SavedPart decode_index(const std::string& text) {
-  Json part = Json::parse(text);
-  const std::string stated = part.value("checksum", "");  // 0.2.0 wrote none
-  part.erase("checksum");
-  if (!stated.empty() && stated != checksum_of(part)) throw std::invalid_argument("damaged");
-  return part;
+  if (const std::optional<Json> part = decode_checked(text)) return *part;
+  throw std::invalid_argument("damaged");
 }
 
 FileSizes ask_to_copy(Connection& receiver, Json request, const std::vector<SavedPart>& parts) {
@@ -182,7 +168,7 @@ void CheckpointStore::add(const std::string& job, const std::string& token,
   for (const SavedPart& part : parts) {
     if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
     // A part that is restored or given again may have a synced index, which an unsynced one must not replace.
-    const std::string index = encode_index(part);
+    const std::string index = encode_checked(part);
     if (const std::optional<std::string> before = read_if_present(index_of(job, part)); before != index)
       before ? replace_whole_file(index_of(job, part), index) : replace_file(index_of(job, part), index);
   }
@@ -234,13 +220,16 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
 void CheckpointStore::note_committed(const std::string& job, const Resumption& resumption) {
   const std::lock_guard lock(mutex_);
   const fs::path file = root_ / job / "committed";
-  if (const std::string text = to_text(resumption); fs::exists(root_ / job) && read_if_present(file) != text)
+  if (const std::string text = encode_checked(resumption);
+      fs::exists(root_ / job) && read_if_present(file) != text)
     replace_whole_file(file, text);
 }
 
 std::optional<Resumption> CheckpointStore::committed(const std::string& job) const {
   try {
-    return Json::parse(read_if_present(root_ / job / "committed").value_or("")).get<Resumption>();
+    return decode_checked(read_if_present(root_ / job / "committed").value_or(""))
+        .value_or(Json())
+        .get<Resumption>();
   } catch (const Json::exception&) {
     return std::nullopt;
   }
@@ -257,7 +246,7 @@ std::vector<SavedPart> CheckpointStore::parts_of(const std::string& job, const C
 
 void CheckpointStore::adopt(const std::string& job, const SavedPart& part, const Resumption& resumption) {
   fs::create_directories(index_of(job, part).parent_path());
-  replace_file(index_of(job, part), encode_index(part));
+  replace_file(index_of(job, part), encode_checked(part));
   note_committed(job, resumption);
 }
 

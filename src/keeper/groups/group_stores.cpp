@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "folder/checked_note.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -18,11 +20,11 @@ Names stores_of(const Machine& machine, const std::string& job) {
   return stores;
 }
 
-// None if the note is missing, torn or another life's.
+// None if the note is missing, damaged or another life's.
 std::optional<GroupOrder> noted_order(const Machine& machine, const std::string& store,
                                       const std::string& life) {
   try {
-    const Json note = Json::parse(read_if_present(note_of(machine, store)).value_or(""));
+    const Json note = decode_checked(read_if_present(note_of(machine, store)).value_or("")).value_or(Json());
     return note.at("life") == life ? std::optional(note.at("order").get<GroupOrder>()) : std::nullopt;
   } catch (const Json::exception&) {
     return std::nullopt;
@@ -55,7 +57,7 @@ void note_group(const Machine& machine, const std::string& store, const std::str
       .holders = order.holders,
       .saved_tasks = order.saved_tasks,
       .signal = {.attempt = order.signal.committed.attempt, .committed = order.signal.committed}};
-  replace_whole_file(note_of(machine, store), to_text({{"life", life}, {"order", idle}}));
+  replace_whole_file(note_of(machine, store), encode_checked({{"life", life}, {"order", idle}}));
 }
 
 std::vector<GroupOrder> orders_on_disk(Machine& machine, const Order& job) {
