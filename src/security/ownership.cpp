@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <optional>
 #include <system_error>
 
 namespace troth::security {
@@ -38,15 +39,21 @@ void require_guarded_way(const fs::path& folder) {
   fs::path here = folder.root_path();
   struct stat state = state_of(here, ::stat);
   bool is_mounted = true;
+  std::optional<uid_t> landlord;  // of a folder like /tmp, in which any account can be first to take a name
   for (const fs::path& step : folder.relative_path()) {
     if (step.empty() || step == ".") continue;
     if ((state.st_mode & (S_IXGRP | S_IXOTH)) == 0) return;  // nobody else gets further
     // A container's volumes are mounted open to all, and its user cannot change that.
     if (!is_mounted) refuse_if_open_to_all(here, state);
+    if (!landlord && (state.st_mode & (S_IWOTH | S_ISVTX)) == (S_IWOTH | S_ISVTX)) landlord = state.st_uid;
     here /= step;
     const dev_t above = state.st_dev;
     state = state_of(here, ::stat);
     is_mounted = state.st_dev != above;
+    // In a user namespace, root has another number.
+    if (landlord && step != ".." && !is_mounted && state_of(here, ::lstat).st_uid != landlord)
+      require_owner(here);
+    if (step == "..") landlord.reset();
   }
 }
 

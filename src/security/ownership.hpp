@@ -9,7 +9,8 @@ namespace troth::security {
 // stands in its place, belongs to neither this user nor root, or if everybody may replace what it holds.
 void require_own(const std::filesystem::path& path);
 
-// The same, and also if every account could replace a folder on the way to it.
+// The same, and also if every account could replace a folder on the way to it, or another has one of
+// those in a place like /tmp.
 // It takes from the folder's group the right to replace what is in it.
 void require_guarded(const std::filesystem::path& folder);
 

@@ -1,6 +1,7 @@
 """Folders in which another account could put its own in the place of a cluster's."""
 
 import os
+import unittest
 
 from harness import ClusterTest
 
@@ -19,6 +20,18 @@ class OpenFolderTest(ClusterTest):
         (self.scratch / "link").symlink_to(self.dir)
         self.assert_refused(f"every account can write to {self.above};", "up", "--dir", "link")
         self.above.chmod(0o1777)
+        self.up()
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root, to give a folder away")
+    def test_a_cluster_is_refused_below_another_accounts_folder(self) -> None:
+        self.dir.mkdir(parents=True)
+        self.above.chmod(0o1777)
+        os.chown(self.dir.parent, 65534, 65534)
+        self.assert_refused(f"{self.dir.parent} belongs to another account", "up", "--dir", self.dir)
+        os.chown(self.dir.parent, 0, 0)
+        (link := self.above / "link").symlink_to(self.dir.parent)
+        os.lchown(link, 65534, 65534)
+        self.assert_refused(f"{link} belongs to another account", "up", "--dir", link / "cluster")
         self.up()
 
     def test_folders_that_troth_makes_pass_under_any_umask(self) -> None:
