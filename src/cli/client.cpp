@@ -249,6 +249,10 @@ std::optional<Json> Client::refuse_if_copy() {
         "folder, or add --connect {1}. To have the copy take its place, run troth up --dir {0} --restored",
         dir_.string(), dialled_));
   }
+  if (const std::optional<Json> plan =
+          folders.empty() ? keeper::load_versioned(dir_ / "hosts.json") : std::nullopt)
+    is_unproven_ =
+        plan->value("home", keeper::Home()).inode == 0 && keeper::launcher_at(tls_, dialled_).inode == 0;
   const auto is_linked = [&](const fs::path& folder) { return keeper::is_linked(folder, dir_); };
   if (!std::ranges::all_of(folders, is_linked)) std::erase_if(folders, is_linked);
   const auto is_in_use = [](const fs::path& folder) {
@@ -299,6 +303,12 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         connection_ = std::make_unique<Connection>(tls_, address, timeout);
       }
       const std::optional<Json> put_off = may_be_copy_ ? refuse_if_copy() : std::nullopt;
+      if (is_unproven_ && std::set<std::string>{"cancel", "delete", "forget", "retire"}.contains(type)) {
+        throw MayBeCopy(
+            fmt::format("{0} may be a copy, since an earlier release started its cluster. If it is the "
+                        "original, upgrade it with troth down and troth up, or add --connect {1}",
+                        dir_.string(), dialled_));
+      }
       ++doubts_;
       Json answer = put_off ? *put_off : call_with_permit(*connection_, type, request);
       round.any_listening = has_answered_ = true;

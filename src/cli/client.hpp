@@ -143,6 +143,7 @@ class Client {
   std::string dialled_;  // the address of `connection_`
   bool has_answered_ = false;
   bool may_be_copy_;
+  bool is_unproven_ = false;  // neither the launcher's folder nor its keepers have noted which one is theirs
   std::uint64_t doubts_ = 0;
   Instant may_start_until_;
   Instant may_lag_until_;  // keepers may have yet to start with the new credentials

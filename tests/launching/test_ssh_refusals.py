@@ -33,6 +33,7 @@ class RefusalTest(SshLab):
         for note in self.scratch.glob("disk/*/hosts/*/keeper.launcher"):
             note.unlink()  # which its keepers lack too
         self.assertEqual(self.troth("result", job), "hello\n")
+        self.assert_refused("may be a copy", "delete", "--dir", without_times, "--all")
         backup = shutil.copytree(self.dir, self.scratch / "backup")
         self.assert_refused("another folder", "up", "--dir", backup)
         self.assert_refused("is a copy", "delete", "--dir", backup, "--all")
