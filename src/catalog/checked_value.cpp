@@ -12,10 +12,12 @@ constexpr std::size_t value_checksum_digits = 16;
 
 }  // namespace
 
+std::uint64_t checksum_of(const std::string& key, const std::string& value) {
+  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
+}
+
 std::string add_checksum(const std::string& key, const std::string& value) {
-  const XXH64_hash_t checksum =
-      XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
-  return fmt::format("{0}{1}{2:016x}{0}", mark, value, checksum);
+  return fmt::format("{0}{1}{2:016x}{0}", mark, value, checksum_of(key, value));
 }
 
 std::optional<std::string> strip_checksum(const std::string& key, std::string stored, bool may_be_bare) {

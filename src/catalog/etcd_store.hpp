@@ -58,6 +58,9 @@ class EtcdStore final : public Backend {
   // Whether two other members agree on the revisions of the first keys, and the first endpoint's differs.
   [[nodiscard]] bool is_first_outvoted(Instant deadline);
 
+  // The next call begins with another endpoint than the one that last answered.
+  void try_another() { ++favourite_; }
+
   // Why the last try failed, or "" if it did not.
   [[nodiscard]] std::string last_failure() const;
 

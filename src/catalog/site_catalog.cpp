@@ -33,6 +33,8 @@ std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
   return endpoints;
 }
 
+bool is_mark(const Record& record) { return record.key.starts_with(progress_prefix); }
+
 std::string root_of(const security::Credentials& credentials) { return "/troth/" + credentials.cluster_id(); }
 
 // The function may be called from any thread, and logs each reason only now and then.
@@ -198,6 +200,7 @@ void SiteCatalog::vouch_for(const std::vector<Record>& records, Canvass canvass)
     vouched_.records[record.key] = record;
     vouched_.version = std::max(vouched_.version, record.version);
   }
+  tally_ = Tally(records);
   canvass_ = std::move(canvass);
 }
 
@@ -216,7 +219,6 @@ bool SiteCatalog::write_back(const Progress& progress) {
   const std::unique_lock lock(vouching_mutex_, std::try_to_lock);
   if (!lock || !is_last_writer()) return false;
   Listing found = unchecked_.read("", true, now() + write_back_limit);
-  const auto is_mark = [](const Record& record) { return record.key.starts_with(progress_prefix); };
   for (const Record& record : found.records) {
     if (is_mark(record) && std::ranges::count(progress, record.version, &Mark::version) == 0)
       return false;  // another has written
@@ -277,12 +279,28 @@ bool SiteCatalog::is_fit(Instant deadline) {
   return fit_ = true;
 }
 
+Listing SiteCatalog::read_all(Instant deadline) {
+  for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
+    Listing listing = checked_.read("", true, deadline);
+    std::erase_if(listing.records, is_mark);
+    if (check_tally(listing.records)) {  // as it is if there was no answer
+      adds_up_ = true;
+      return listing;
+    }
+    checked_.try_another();
+  }
+  adds_up_ = false;
+  return {Status::conflict};
+}
+
 Listing SiteCatalog::read(const std::string& key, bool as_prefix, Instant deadline) {
-  if (!is_fit(deadline)) return {};
-  Listing listing = checked_.read(key, as_prefix, deadline);
-  if (listing.status != Status::ok) fit_ = false;
-  std::erase_if(listing.records,
-                [](const Record& record) { return record.key.starts_with(progress_prefix); });
+  if (!is_fit(deadline) || (!adds_up_ && read_all(deadline).status != Status::ok)) return {};
+  Listing listing = key.empty() ? read_all(deadline) : checked_.read(key, as_prefix, deadline);
+  if (listing.status != Status::ok) {
+    fit_ = false;
+    return {};
+  }
+  std::erase_if(listing.records, is_mark);
   return listing;
 }
 
@@ -291,10 +309,19 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   Mark own{mark().epoch, absent, writer_};
   Transaction marked = transaction;
   marked.writes.push_back({own.key(), ""});
+  if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
+    marked.writes.push_back({tally_key, tally_.after(transaction.writes, vouched_).text()});
+  } else if (std::ranges::count(transaction.writes, leader_key, &Write::key) <
+             std::ssize(transaction.writes)) {
+    marked.writes.push_back({tally_key, std::nullopt});
+  }
   const Outcome outcome = checked_.write(marked, deadline);
   // Its writer repeats one whose outcome is unknown, or reads that it has landed, and then confirms it.
   if (outcome.status == Status::ok || outcome.status == Status::unknown) {
-    if (const std::scoped_lock lock(vouching_mutex_); canvass_) vouched_.apply(transaction.writes);
+    if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
+      tally_ = tally_.after(transaction.writes, vouched_);
+      vouched_.apply(transaction.writes);
+    }
     may_have_landed_ = outcome.status == Status::unknown;
   }
   if (outcome.status == Status::ok) {
@@ -328,6 +355,12 @@ std::string SiteCatalog::problem() const {
   const std::string failure = (fit_ ? checked_ : unchecked_).last_failure();
   const std::scoped_lock lock(mutex_);
   if (!failure.empty()) return std::string(no_answer) + failure;
+  if (!adds_up_ && objection_.empty()) {
+    return fmt::format(
+        "the site's etcd gives old records, or lacks some; mend it, or take them as they are with `troth "
+        "forget --force {}`",
+        options_.site_etcd.endpoints.front());
+  }
   return fit_ ? "" : objection_;  // which a slow call may have found after a later one saw it mended
 }
 
@@ -336,11 +369,13 @@ std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool f
   const Instant deadline = now() + site_override_limit;
   const Progress known = known_marks();
   const std::optional<Progress> progress = read_progress(deadline);
-  if (!progress || !has_lost_writes(*progress, known)) return "";
+  if (!progress ||
+      (!has_lost_writes(*progress, known) && adds_up_ && read_all(deadline).status != Status::conflict))
+    return "";
   if (!force) return "the site's etcd lacks writes that were confirmed; give --force to lose them";
   if (progress->empty() && unchecked_.read("", true, deadline).records.empty())
     return "the site's etcd has no catalog of this cluster; restore one, or give a new cluster empty folders";
-  (void)unchecked_.write({.writes = {{next_epoch_key(*progress), ""}}}, deadline);
+  (void)unchecked_.write({.writes = {{next_epoch_key(*progress), ""}, {tally_key, std::nullopt}}}, deadline);
   return "";
 }
 

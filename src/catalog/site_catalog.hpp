@@ -9,6 +9,7 @@
 #include "catalog/copy.hpp"
 #include "catalog/etcd_store.hpp"
 #include "catalog/service.hpp"
+#include "catalog/tally.hpp"
 
 namespace troth::catalog {
 
@@ -61,6 +62,8 @@ class SiteCatalog final : public Backend {
   [[nodiscard]] std::string next_epoch_key(const Progress& progress) const;
   // Whether calls may be sent. After one has failed, it finds out why.
   [[nodiscard]] bool is_fit(Instant deadline);
+  // All but the marks and the tally. `conflict` if they do not add up to that.
+  [[nodiscard]] Listing read_all(Instant deadline);
   // Whether the newest write that any machine knows of is this one's. Requires vouching_mutex_.
   [[nodiscard]] bool is_last_writer() const;
   // Makes the etcd, which has got to `progress`, equal to vouched_. Returns whether it did.
@@ -75,11 +78,13 @@ class SiteCatalog final : public Backend {
   EtcdStore unchecked_;
   EtcdStore checked_;
   std::atomic<bool> fit_ = false;
+  std::atomic<bool> adds_up_ = true;  // unless the last listing of all the records did not
   std::atomic<bool> version_known_ = false;
   std::atomic<bool> may_have_landed_ = false;  // a write since the last that is known to have
 
   std::mutex vouching_mutex_;  // taken before the others
   Table vouched_;
+  Tally tally_;  // of vouched_
   Canvass canvass_;
 
   std::mutex renewing_mutex_;

@@ -29,6 +29,9 @@ inline constexpr Version absent = 0;
 inline constexpr std::size_t max_transaction_bytes = std::size_t{1} << 20;
 inline constexpr std::size_t max_transaction_keys = 120;  // conditions, and separately writes
 
+// Whoever has last written this record is the only one to write the others.
+inline constexpr const char* leader_key = "coordinator";
+
 enum class Status {
   ok,
   conflict,     // commit only: a condition did not hold, and nothing was written

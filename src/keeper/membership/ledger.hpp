@@ -11,7 +11,7 @@
 
 namespace troth::keeper {
 
-inline constexpr const char* leader_key = "coordinator";
+using catalog::leader_key;
 inline constexpr const char* members_key = "members";
 inline constexpr std::string_view job_prefix = "job/";
 

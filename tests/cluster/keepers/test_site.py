@@ -13,6 +13,7 @@ import subprocess
 import threading
 import time
 import unittest
+import unittest.mock
 from typing import Any, Callable
 
 from harness import ClusterTest, decay, eventually
@@ -472,6 +473,39 @@ class EndpointTest(SiteCase):
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
         return ("--etcd-endpoints", f"https://127.0.0.1:{server.server_port}", *site.files)
+
+    def test_a_member_that_hides_a_record_is_passed_over(self) -> None:
+        def hide_jobs(path: str, request: bytes) -> tuple[int, bytes]:
+            status, body = SiteEtcd.post(self.site, path, request)
+            answer = json.loads(body)
+            for found in (each.get("response_range", {}) for each in answer.get("responses", [])):
+                found["kvs"] = [pair for pair in found.get("kvs", []) if b"/job/" not in base64.b64decode(pair["key"])]
+            return status, json.dumps(answer).encode()
+
+        self.enterContext(unittest.mock.patch.object(self.site, "post", hide_jobs))
+        self.up(1, "--etcd-endpoints", f"{self.start_gateway('3.4.23')[1]},{self.site.url}", *self.site.files)
+        job = self.finish("kept")
+        self.troth("down")
+        self.troth("up")
+        self.assertEqual(self.job(job).get("state"), "done")
+
+    def test_an_old_record_is_not_believed_though_no_other_member_is_named(self) -> None:
+        self.up(1, *self.site.options)
+        job = self.submit_held()
+        pairs = json.loads(self.site.post("/v3/kv/range", b'{"key": "AA==", "range_end": "AA=="}')[1])["kvs"]
+        (old,) = (pair for pair in pairs if b"/job/" in base64.b64decode(pair["key"]))
+        self.troth("cancel", job)
+        self.wait(job, "cancelled")
+        self.finish("first")
+        self.site.post("/v3/kv/put", json.dumps({"key": old["key"], "value": old["value"]}).encode())
+        later = self.finish("later")  # so that the old record's revision is an old one too
+        self.troth("down")
+        self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
+        eventually("it says why", lambda: "gives old records" in self.status()["catalog"]["problem"])
+        self.assertFalse(self.status()["coordinator"])
+        self.assert_refused("--force", "forget", "--dir", self.dir, self.site.url)
+        self.troth("forget", "--force", self.site.url)
+        self.assertEqual(self.troth("result", later), "later\n")
 
     def test_one_machine_with_several_endpoints_runs_jobs(self) -> None:
         self.up(1, "--etcd-endpoints", f"{self.site.url},https://localhost:{self.site.port}", *self.site.files)
