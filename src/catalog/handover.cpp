@@ -280,7 +280,7 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
   // An era whose layout was never seen to change may not have opened, and then the one before has everything.
   const bool stale = plan.old.revision > 0 && std::pair(copy.layout.era, copy.layout.revision) <
                                                   std::pair(plan.old.era, plan.old.revision);
-  if ((stale || empty_handed.size() >= plan.old.quorum()) && !plan.overridden) {
+  if ((stale || empty_handed.size() + plan.excused >= plan.old.quorum()) && !plan.overridden) {
     throw std::runtime_error(describe_lost_writes(newest.offer.machine, empty_handed, plan.old.quorum()));
   }
   fetched.other_losses = other_losses(plan, copy, std::move(empty_handed));

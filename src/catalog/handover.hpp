@@ -9,6 +9,7 @@
 // new. Two handovers at once are safe, since a machine obeys only the last to seal it, and an era opens only
 // with most of the old voters. A voter is left out only on the way to files, which open only with both
 // holders: all but the first two if too few can run etcd, or a mirror that is leaving or whose disk is full.
+// Or one has died while an era that worked was being ended; see Steward::count_for_handover().
 #pragma once
 
 #include "catalog/peers.hpp"
@@ -30,6 +31,7 @@ struct Handover {
   std::vector<Holder> newcomers;
   bool optional = false;    // the old era works, so leave it alone unless every newcomer is ready
   bool overridden = false;  // the operator accepts the loss of writes
+  std::size_t excused = 0;  // voters that are not among `staying`, and count as empty disks
   std::string leaving;  // one of two mirrors, which is sealed and read, and gives its place to the newcomer
   std::set<std::string> lost;  // that the operator gave up on, whether voters or not
   std::string splits_from;     // the cluster's id, if the new era is to be of another

@@ -209,6 +209,13 @@ Move Peers::suggested() const {
   return suggested_;
 }
 
+std::map<std::string, std::string> Peers::processes() const {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, std::string> all{{options_.machine, process_}};
+  for (const auto& [machine, acquaintance] : machines_) all.emplace(machine, acquaintance.process);
+  return all;
+}
+
 bool Peers::misses_last_alone(const std::string& own) const {
   const std::string& alone = layout_.last_alone.machine;
   return !alone.empty() && alone != own && layout_.find(own) != nullptr &&

@@ -85,6 +85,9 @@ class Peers {
   void suggest(const Move& move);
   [[nodiscard]] Move suggested() const;
 
+  // By machine, a name of the process that was last heard there.
+  [[nodiscard]] std::map<std::string, std::string> processes() const;
+
   // Asks all at once. Only the machine named will act on it, whoever has its address now.
   [[nodiscard]] std::vector<Answer> ask(const std::vector<Holder>& machines, const std::string& verb,
                                         const json& question, Instant deadline);

@@ -120,6 +120,23 @@ Steward::Census Steward::count(const Layout& layout, const std::set<std::string>
   return census;
 }
 
+bool Steward::saw_renewal(const Layout& layout, const std::vector<Holder>& voters) const {
+  const auto processes = peers_.processes();
+  return layout.token == renewed_.token && layout.holders == renewed_.holders &&
+         std::ranges::all_of(voters, [&](const Holder& each) {
+           return processes.at(each.machine) == renewed_with_.at(each.machine);
+         });
+}
+
+// The rest were a working quorum, and no disk of theirs can have been swapped, so they have every write.
+Steward::Census Steward::count_for_handover(const Layout& layout, const std::set<std::string>& lost) const {
+  Census all = count(layout, lost);
+  if (!lost.empty() || all.silent.size() != 1 || all.seated >= layout.quorum()) return all;
+  Census rest = count(layout, {all.silent.front()});
+  rest.excused = rest.written_off.size();
+  return rest.staying.size() >= layout.quorum() && saw_renewal(layout, rest.staying) ? rest : all;
+}
+
 bool Steward::broken(const Layout& layout, const Census& census, const Rivalry& rivalry) const {
   const std::size_t expected =
       census.seated + (now() - era_seen_ < founding_limit + peers_.allowance() ? census.pending : 0);
@@ -131,7 +148,7 @@ void Steward::consider_handover(const Layout& layout) {
   const Waiver waiver = given_up();
   const Rivalry rivalry = peers_.rivalry();
   if (waiver.lost.empty() && rivalry.contested) return;
-  Census census = count(layout, waiver.lost);
+  Census census = count_for_handover(layout, waiver.lost);
   if (census.active || !census.silent.empty()) era_active_ = now();
   if (!census.silent.empty() || census.staying.empty() ||
       std::ranges::min(census.staying, {}, &Holder::machine).machine != options_.machine) {
@@ -165,7 +182,8 @@ void Steward::consider_handover(const Layout& layout) {
   for (const Answer& answer : peers_.ask(census.staying, "greet", nullptr, now() + Peers::holder_silence)) {
     if (!answer.value) return;
   }
-  census = count(layout, waiver.lost);
+  const auto processes = peers_.processes();
+  census = count_for_handover(layout, waiver.lost);
   if (peers_.layout().newer_than(layout) || (!optional && !broken(layout, census, rivalry))) return;
   if (waiver.lost.empty() && peers_.rivalry().contested) return;
   const bool overridden =
@@ -176,6 +194,7 @@ void Steward::consider_handover(const Layout& layout) {
                 .newcomers = newcomers,
                 .optional = optional,
                 .overridden = overridden,
+                .excused = census.excused,
                 .leaving = leaving,
                 .lost = waiver.lost};
   const bool splits = options_.follow_splits && census.written_off.size() > census.staying.size();
@@ -185,6 +204,15 @@ void Steward::consider_handover(const Layout& layout) {
       if (splits) objections.push_back(describe_split(census.written_off));
       approve(table, waiver.lost, std::move(objections));
     };
+  }
+  if (census.excused > 0) {
+    plan.approve = [&](const Table&, const std::vector<std::string>&) {
+      if (!saw_renewal(layout, census.staying)) throw std::runtime_error("a holder has restarted");
+    };
+  }
+  if (renewing && census.seated == layout.holders.size()) {
+    renewed_ = layout;
+    renewed_with_ = processes;
   }
   run(plan);
 }

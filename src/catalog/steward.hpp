@@ -28,6 +28,7 @@ class Steward {
     std::vector<View> views;          // of those staying that were heard
     std::vector<std::string> silent;  // the rest of those staying
     std::vector<std::string> written_off;
+    std::size_t excused = 0;
     std::size_t seated = 0;
     std::size_t pending = 0;  // about to be seated
     bool active = false;      // some member works, or is starting
@@ -41,6 +42,10 @@ class Steward {
 
   [[nodiscard]] Census count(const Layout& layout, const std::set<std::string>& lost) const;
   [[nodiscard]] bool broken(const Layout& layout, const Census& census, const Rivalry& rivalry) const;
+  // Whether those voters have run without a break since this machine began to end the era, while it worked.
+  [[nodiscard]] bool saw_renewal(const Layout& layout, const std::vector<Holder>& voters) const;
+  // As count(), but leaves out one voter that has fallen silent in such a renewal.
+  [[nodiscard]] Census count_for_handover(const Layout& layout, const std::set<std::string>& lost) const;
   [[nodiscard]] Waiver given_up() const;
   void withdraw_if_heard(const Layout& layout);
   void heal(const Layout& layout);
@@ -68,6 +73,8 @@ class Steward {
   std::string token_;    // of the era last seen
   Instant era_seen_;     // when it was first seen
   Instant era_active_;   // when it was last seen to be active
+  Layout renewed_;       // the last that this machine began to end while it worked
+  std::map<std::string, std::string> renewed_with_;  // Peers::processes() then
 
   std::atomic<std::uint64_t> era_to_end_ = 0;
   mutable std::mutex mutex_;

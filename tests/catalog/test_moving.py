@@ -8,7 +8,7 @@ import socket
 import time
 from collections.abc import Callable
 
-from cluster import PATIENCE_SECONDS, ClusterTest, Machine, wait_until
+from cluster import PATIENCE_SECONDS, ClusterTest, Machine, is_running, wait_until
 
 
 class Moving(ClusterTest):
@@ -28,6 +28,34 @@ class Moving(ClusterTest):
         for machine in self.machines[1:]:
             machine.join(pair[0])
         self.assertEqual(pair[0].keys(), {"job 0"})
+
+    def interrupt_a_renewal(self) -> list[Machine]:
+        first, second, third = self.start_cluster(3)
+        self.wait_for_holders("etcd", self.machines)
+        os.mkfifo(third.dir / "pipe")
+        (third.dir / "pipe").rename(third.dir / "records")  # so that it blocks as it is sealed
+        members = [pid for each in (first, second) for pid in each.etcd_pids()]
+        first.process.ask({"verb": "end_era"})
+        wait_until(lambda: not any(map(is_running, members)), "the others are sealed")
+        return self.machines
+
+    def test_a_death_while_a_working_era_is_ended_stops_nothing(self) -> None:
+        first, second, third = self.interrupt_a_renewal()
+        third.kill()
+        second.put("job 1")
+        (third.dir / "records").unlink()
+        third.join(first)
+        self.wait_for_holders("etcd", self.machines)
+        self.assertEqual(third.keys(), {"job 0", "job 1"})
+
+    def test_the_dead_one_is_waited_for_if_another_has_restarted(self) -> None:
+        first, second, third = self.interrupt_a_renewal()
+        second.kill()
+        was_dropped_first = third.name not in first.health()["holders"]
+        third.kill()
+        second.join(first)
+        if not was_dropped_first:
+            self.assert_stalled(second, "waiting for m2")
 
     def test_an_etcd_that_can_lose_writes_is_not_used(self) -> None:
         program = self.root / "etcd"
