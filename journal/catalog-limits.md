@@ -38,6 +38,6 @@ The two differ in a name that the joiner chooses. Any rule that passes one test,
 
 It knows no other address, and no other machine knows its own.
 
-## A holder of 0.2.0 on fixed ports, with no kept files, that missed the last era
+## A holder of 0.2.0 on fixed ports, with no job in common, that missed the last era
 
 Its disk has only a name and an address, which a machine of another such cluster may have too. Taking it in could take a holder from that cluster, so it waits for the operator.

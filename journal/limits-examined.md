@@ -25,7 +25,6 @@ Comparing positions would also stall a cluster for one old disk, since a write t
 
 | Limit | What it would take |
 |---|---|
-| Two clusters of 0.2.0 with `--ports` can be confused, and such a holder with no files stays out | Comparing the stray's stopped catalog with the running one. That needs an etcd to read it before the keeper has joined, and settles nothing if they have no job in common. |
 | A link that turns lossy is not always left out in 25 s, and a job beside a thin coordinator can take a minute | Fewer or shorter [checks](bugs/thin-links-stall.md), which would put out more sound machines. In 16 runs of 16 on a loaded host, the lossy one was left out in time. |
 
 ## `rekey` against a thief who has a listed address
@@ -42,4 +41,4 @@ Only reinstalling helps, as the manual says.
 | A site's etcd must have its roles off | It is used only when named, and its clients are those that the site admits. The values of variables are no longer in it. Arguments are, and such a client can change any job, so name only an etcd whose clients you trust. |
 | A stopped dashboard's port, if the browser's warning is accepted | No code of ours runs in that exchange. The manual says how to trust the certificate and so have no warnings. |
 | etcd does not check a peer's address | The check cannot pass behind a translated address, or on a machine that dials from another interface, so it is off for every member. Any holder of the cluster's keys can issue a certificate for any address, so it adds nothing. |
-| The StarPU benchmark's ports | They are another program's, and are open only while that benchmark runs. |
+| The StarPU benchmark's ports | All but the first are MPICH's, which has no authentication, so a secret for the first would close nothing. They are open only while that benchmark runs. |

@@ -18,6 +18,31 @@ namespace fs = std::filesystem;
 constexpr const char* data_dir_prefix = "etcd-";
 constexpr auto recovery_limit = 20s;
 
+// `copy` is the file beside that member.
+std::optional<Copy> copy_from(std::optional<Contents> contents, const Copy& copy) {
+  if (!contents) return std::nullopt;
+  Copy recovered{.seat = copy.seat};
+  const std::string era = copy.layout.token + "/";
+  for (Record& record : contents->damaged) {
+    record.version += copy.layout.version_base();
+    if (!record.key.starts_with(era + "receipts/")) recovered.damaged.push_back(std::move(record));
+  }
+  for (Record& record : contents->sound) {
+    if (!record.key.starts_with(era)) continue;
+    record.key.erase(0, era.size());
+    recovered.last_write = std::max(recovered.last_write, record.version);  // each leaves a receipt
+    if (record.key == layout_key) recovered.layout = layout_in(record);
+    if (!record.key.starts_with(records_folder)) continue;
+    record.key.erase(0, std::string_view(records_folder).size());
+    record.version += copy.layout.version_base();
+    recovered.table.records[record.key] = record;
+  }
+  recovered.table.version = copy.layout.version_base();
+  if (recovered.layout.era == 0 && !recovered.damaged.empty())
+    throw std::runtime_error("etcd's database is damaged");
+  return recovered.layout.era == 0 ? copy : recovered;  // without a layout, the era never opened
+}
+
 }  // namespace
 
 EtcdStore::Place whole_era(const Layout& layout, const std::string& user, EtcdStore::Endpoints endpoints) {
@@ -216,27 +241,11 @@ std::optional<Copy> EtcdLauncher::read_back(const Copy& copy, Network& network, 
   }
   if (!contents && is_full())
     contents = read_stopped_member(data_dir(copy.seat), with_database, !copy.checksummed);
-  if (!contents) return std::nullopt;
-  Copy recovered{.seat = copy.seat};
-  const std::string era = copy.layout.token + "/";
-  for (Record& record : contents->damaged) {
-    record.version += copy.layout.version_base();
-    if (!record.key.starts_with(era + "receipts/")) recovered.damaged.push_back(std::move(record));
-  }
-  for (Record& record : contents->sound) {
-    if (!record.key.starts_with(era)) continue;
-    record.key.erase(0, era.size());
-    recovered.last_write = std::max(recovered.last_write, record.version);  // each leaves a receipt
-    if (record.key == layout_key) recovered.layout = layout_in(record);
-    if (!record.key.starts_with(records_folder)) continue;
-    record.key.erase(0, std::string_view(records_folder).size());
-    record.version += copy.layout.version_base();
-    recovered.table.records[record.key] = record;
-  }
-  recovered.table.version = copy.layout.version_base();
-  if (recovered.layout.era == 0 && !recovered.damaged.empty())
-    throw std::runtime_error("etcd's database is damaged");
-  return recovered.layout.era == 0 ? copy : recovered;  // without a layout, the era never opened
+  return copy_from(std::move(contents), copy);
+}
+
+std::optional<Copy> EtcdLauncher::peek(const Copy& copy) const {
+  return copy_from(read_stopped_member(data_dir(copy.seat), true, !copy.checksummed), copy);
 }
 
 std::vector<fs::path> EtcdLauncher::log_files(std::string_view extension) const {

@@ -62,6 +62,9 @@ class EtcdLauncher {
   // but damaged records are only listed.
   [[nodiscard]] Copy recover(const Copy& copy, Network& network) const;
 
+  // The same with no etcd, and no check of the database. None on failure.
+  [[nodiscard]] std::optional<Copy> peek(const Copy& copy) const;
+
   // Those with that extension, among the logs of all seats.
   [[nodiscard]] std::vector<std::filesystem::path> log_files(std::string_view extension) const;
 

@@ -87,6 +87,14 @@ void Replica::note_trouble(const std::string& trouble) {
 
 std::optional<Copy> Replica::load() const { return file_.load(); }
 
+Table Replica::peek() const try {
+  std::optional<Copy> copy = load();
+  if (copy && copy->layout.etcd) copy = launcher_.peek(*copy);
+  return copy ? copy->table : Table();
+} catch (const std::runtime_error&) {
+  return {};
+}
+
 void Replica::examine(bool thorough) {
   if (const std::string objection = thorough ? launcher_.objection() : ""; !objection.empty())
     options_.log(objection);

@@ -58,6 +58,8 @@ class Replica {
 
   // None if there is no copy, or it is damaged.
   [[nodiscard]] std::optional<Copy> load() const;
+  // The copy's records, as far as they can be read without sealing it.
+  [[nodiscard]] Table peek() const;
   [[nodiscard]] bool has_file() const { return file_.exists(); }
   [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
 

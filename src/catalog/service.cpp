@@ -108,6 +108,8 @@ class OwnCatalog {
     return notebook_.page().contacts[machine];
   }
 
+  [[nodiscard]] Table stored_table() const { return replica_.peek(); }
+
   void end_era(std::uint64_t era) { steward_.end_era(era); }
 
   void begin_leaving() {
@@ -337,6 +339,10 @@ bool Service::has_holder(const std::string& machine, const std::string& contact)
   const Layout layout = parts_->own ? parts_->own->peers().layout() : Layout{};
   const Holder* holder = layout.find(machine);
   return holder != nullptr && holder->contact == contact;
+}
+
+std::vector<Record> Service::stored_records(const std::string& prefix) const {
+  return parts_->own ? parts_->own->stored_table().select(prefix, true) : std::vector<Record>();
 }
 
 std::string Service::last_contact_of(const std::string& machine) const {

@@ -152,6 +152,8 @@ class Service {
   [[nodiscard]] Health health() const;
   // Whether `machine` is one of Health::holders, and had that contact() when it became one.
   [[nodiscard]] bool has_holder(const std::string& machine, const std::string& contact) const;
+  // What this machine's disk has under that prefix, however old, as far as it can be read.
+  [[nodiscard]] std::vector<Record> stored_records(const std::string& prefix) const;
   // The contact() that `machine` had when this one last heard it, or "".
   [[nodiscard]] std::string last_contact_of(const std::string& machine) const;
 

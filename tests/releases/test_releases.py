@@ -382,7 +382,7 @@ class ReleasesTest(ReleaseCase):
         self.restore_m1(self.outdate_m1())
         self.assert_m1_rejoins()
 
-    def test_a_keeper_on_fixed_ports_that_missed_an_era_is_known_by_its_files(self) -> None:
+    def test_a_keeper_on_fixed_ports_that_missed_an_era_is_known_by_its_jobs(self) -> None:
         old = self.outdate_m1()
         self.troth("up")
         self.kill_machines("m1")
@@ -405,6 +405,25 @@ class ReleasesTest(ReleaseCase):
 
     def test_a_keeper_does_not_join_another_upgraded_cluster_that_has_its_name_and_address(self) -> None:
         self.assert_keeps_out_of_a_namesakes_cluster()
+
+    def test_nor_does_one_with_a_range_of_ports(self) -> None:
+        self.assert_keeps_out_of_a_namesakes_cluster("--ports", "20000-65000")
+
+    def test_a_holder_on_fixed_ports_with_no_files_rejoins_after_an_upgrade(self) -> None:
+        old = self.outdate_m1()
+        self.troth("up")
+        self.kill_machines("m1")
+        self.restore_m1(old)
+        shutil.rmtree(self.folder("m1") / "kept")
+        self.edit_settings("m1", ports={"first": 20000, "last": 65000})
+        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        self.assertNotIn("belongs to another cluster", (self.folder("m1") / "keeper.log").read_text())
+        self.assert_m1_rejoins()
+
+    def test_a_holder_on_fixed_ports_rejoins_a_catalog_that_waits_for_it(self) -> None:
+        self.restore_m1(self.outdate_m1())
+        self.edit_settings("m1", ports={"first": 20000, "last": 65000})
+        self.assert_m1_rejoins()
 
     def assert_keeps_out_of_a_namesakes_cluster(self, *options: str) -> None:
         self.unpack(HERE / "0.2.0/2.tar.xz")

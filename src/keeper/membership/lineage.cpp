@@ -27,6 +27,33 @@ std::set<std::string> some_kept_files(const fs::path& dir) {
   return names;
 }
 
+// To a tenth of a microsecond, so no two clusters share one. Null if there is no such job.
+Json moment_of_submission(const catalog::Record& job) {
+  const Json fields = Json::parse(job.value, nullptr, false);
+  return fields.is_object() ? fields.value("submitted_at", Json()) : Json();
+}
+
+// By key, and spread over all that this disk's catalog has.
+Json some_submissions(const catalog::Service& catalog) {
+  const std::vector<catalog::Record> jobs = catalog.stored_records(std::string(job_prefix));
+  Json moments = Json::object();
+  for (std::size_t index = 0; index < jobs.size(); index += jobs.size() / shown_files + 1)
+    moments[jobs[index].key] = moment_of_submission(jobs[index]);
+  return moments;
+}
+
+// The catalog may be waiting for the asker, and then only the disk answers.
+bool shares_a_job(const Json& moments, catalog::Service& catalog) {
+  const catalog::Listing listing = catalog.store().list(std::string(job_prefix), catalog_patience);
+  return std::ranges::any_of(listing.status == catalog::Status::ok
+                                 ? listing.records
+                                 : catalog.stored_records(std::string(job_prefix)),
+                             [&](const catalog::Record& job) {
+                               const Json theirs = moments.value(job.key, Json());
+                               return !theirs.is_null() && theirs == moment_of_submission(job);
+                             });
+}
+
 // Old versions left no proof of which cluster a disk belongs to, so a wrong guess must destroy nothing.
 void set_aside_files(const fs::path& dir) {
   fs::path aside = dir / "before-rejoining";
@@ -64,21 +91,20 @@ bool site_has_id(const ClusterIdentity& identity, catalog::Store& store) {
 bool rejoin_through(const std::string& address, Machine& machine, const catalog::Service& catalog) {
   if (!machine.identity.id().starts_with(inherited_prefix)) return false;
   const std::set<std::string> files = some_kept_files(machine.dir());
-  // Clusters on fixed ports may have the same names and addresses, which is too little to risk a catalog on.
-  const Config& config = machine.config;
-  const bool fixed_port = config.ports.first != 0 || parse_endpoint(config.listen).port != 0;
-  const Names holders = catalog.health().holders;
-  const bool needs_contact =
-      files.empty() && fixed_port && std::ranges::count(holders, machine.self.name) > 0;
-  const std::string contact = config.ports.first == 0 ? catalog.contact() : "";
-  if (needs_contact && contact.empty()) return false;
+  const bool is_holder = std::ranges::count(catalog.health().holders, machine.self.name) > 0;
+  Json request{{"name", machine.self.name}};
+  // Clusters on fixed ports may have the same names and addresses, and even jobs of the same ids and results.
+  if (machine.config.ports.first != 0) {
+    request["submissions"] = some_submissions(catalog);
+    if (request["submissions"].empty() && (is_holder || !files.empty())) return false;
+  }
+  request.update(
+      {{"address", machine.self.address},
+       {"contact", machine.config.ports.first == 0 ? catalog.contact() : ""},
+       {"needs_contact", files.empty() && is_holder && parse_endpoint(machine.config.listen).port != 0},
+       {"files", files}});
   try {
-    const Json answer = Connection(machine.tls, address, 2 * catalog_patience)
-                            .call("rejoin", {{"name", machine.self.name},
-                                             {"address", machine.self.address},
-                                             {"contact", contact},
-                                             {"needs_contact", needs_contact},
-                                             {"files", files}});
+    const Json answer = Connection(machine.tls, address, 2 * catalog_patience).call("rejoin", request);
     const std::string id = answer.at("cluster");
     set_aside_files(machine.dir());
     machine.identity.catch_up(id);
@@ -92,6 +118,11 @@ bool recognizes(const Json& request, const std::string& own_id, catalog::Service
   const std::string theirs = request.at("cluster");
   if (!own_id.starts_with(inherited_prefix) || !theirs.starts_with(inherited_prefix) || theirs > own_id)
     return false;
+  const Json moments = request.value("submissions", Json());
+  if (!moments.empty()) {
+    if (!shares_a_job(moments, catalog)) return false;
+    if (std::ranges::count(catalog.health().holders, request.at("name").get<std::string>()) > 0) return true;
+  }
   // The catalog may be unable to open without this one. Its port was drawn at random.
   if (catalog.has_holder(request.at("name"), request.at("contact"))) return true;
   // A machine keeps that port, so one with another is a namesake.
@@ -106,12 +137,12 @@ bool recognizes(const Json& request, const std::string& own_id, catalog::Service
           request.at("address").get<std::string>())
     return false;
   const Names files = request.at("files");
-  return files.empty() || std::ranges::any_of(files, [&](const std::string& file) {
-           const std::size_t dot = file.rfind('.');
-           const std::string job =
-               store.get(board_key(job_prefix, file.substr(0, dot)), catalog_patience).record.value;
-           return job.find(file.substr(dot + 1)) != std::string::npos;
-         });
+  return !moments.empty() || files.empty() || std::ranges::any_of(files, [&](const std::string& file) {
+    const std::size_t dot = file.rfind('.');
+    const std::string job =
+        store.get(board_key(job_prefix, file.substr(0, dot)), catalog_patience).record.value;
+    return job.find(file.substr(dot + 1)) != std::string::npos;
+  });
 }
 
 }  // namespace troth::keeper
