@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 
 namespace troth::keeper {
 
@@ -153,6 +154,9 @@ class Allotter {
       }
       if (!grant.jobs.empty()) return;
       grant.action = Grant::Action::start;
+      for (Seat& seat : bid.has_groups ? std::span(seats_) : std::span<Seat>()) {
+        if (seat.holder == index) seat.taker = index;  // even if it is not picked, until its group has moved
+      }
       for (const std::size_t each : picked) grant.machines.push_back(names_[each]);
     }
   }

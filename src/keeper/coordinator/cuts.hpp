@@ -25,6 +25,11 @@ class Cuts {
   // Returns whether it shows that the work gets past whatever has stopped it before.
   [[nodiscard]] bool commit(const Tally& tally, Instant now);
 
+  // Whether the latest cut began during the present pause.
+  [[nodiscard]] bool is_final(const Tally& tally, const Signal& signal) const {
+    return signal.paused && final_cut_.ends_with(tally.epoch, tally.final_epoch);
+  }
+
   // Whether to go back to the last checkpoint, unless that has been done for the same tasks.
   [[nodiscard]] bool should_regain_histories(const Tally& tally, Instant now) const;
 

@@ -176,6 +176,8 @@ class Job {
   void enter_in_history(const Order& order);
   // These are in job_group_figures.cpp.
   void note_groups(GroupTally latest);
+  void note_saved_groups();  // by the cut that is being committed
+  [[nodiscard]] bool has_had_groups() const;
   [[nodiscard]] std::uint64_t count_tasks() const;  // that are finished and kept
   [[nodiscard]] Json group_figures() const;
   void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;
@@ -272,6 +274,7 @@ class Job {
   std::uint64_t crew_version_ = 0;  // of the roster
   std::optional<Leave> reviewed_leave_;
   std::set<std::string> reclaimed_;  // of the crew, by other jobs
+  std::set<std::string> left_out_;   // of the crew, by the attempt
   bool deleting_ = false;
   bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint

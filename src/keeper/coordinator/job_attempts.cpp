@@ -83,7 +83,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.machines = std::move(choice.machines);
   order.working = choice.working;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
-  order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || record_.groups.out > 0);
+  order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_had_groups());
   if (crew_.wants_narrow_trunk())
     order.job_width = static_cast<std::uint32_t>(std::max<std::size_t>(crew_.count_staying(), 1));
   for (const std::string& name : order.machines)
@@ -421,9 +421,7 @@ void Job::settle_checkpoint() {
     bench(placement_.faults().note_progress());
   }
   if (count_tasks() > record_.setback.tasks) record_.setback = {};
-  // This cut began after the last was committed, but perhaps before later results came.
-  record_.groups_saved = std::max(record_.groups_saved, current_->groups_given);
-  if (tally.groups.are_all_given) current_->groups_given = record_.groups.done;
+  note_saved_groups();
   placement_.note_fit(order.machines);
   current_->failed_to_save = false;
   crew_.note_commit();

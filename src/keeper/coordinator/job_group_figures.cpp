@@ -27,13 +27,26 @@ void Job::note_groups(GroupTally latest) {
   history().note_group_losses(before, latest, count_tasks(), silent_at, unix_seconds());
 }
 
+// A cut begins after the last was committed, but perhaps before later results come. A paused trunk gets none.
+void Job::note_saved_groups() {
+  const std::uint64_t before = current_->groups_given;
+  if (current_->tally.groups.are_all_given) current_->groups_given = record_.groups.done;
+  const bool has_all = current_->cuts.is_final(current_->tally, current_->signal);
+  record_.groups_saved = std::max(record_.groups_saved, has_all ? current_->groups_given : before);
+}
+
+bool Job::has_had_groups() const {
+  const GroupTally& all = record_.groups;
+  return all.out + all.done + all.checkpoints > 0;
+}
+
 std::uint64_t Job::count_tasks() const {
   return (current_ ? current_->progress.total() : record_.checkpoint_effort).tasks + record_.groups.tasks;
 }
 
 Json Job::group_figures() const {
   const GroupTally& all = record_.groups;
-  if (!crew_.exists() && all.done + all.out + all.handed_back == 0 && record_.ungrouped.empty())
+  if (!crew_.exists() && !has_had_groups() && all.handed_back == 0 && record_.ungrouped.empty())
     return nullptr;
   return {{"done", all.done},
           {"left", all.out},

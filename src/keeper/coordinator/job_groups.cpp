@@ -48,7 +48,7 @@ JobCrew::Look Job::crew_look() const {
     if (entry->has_notice()) {
       condition.leaves = Leave::notice;
       condition.patience = to_duration(entry->report.notice_seconds / 2);
-    } else if (reclaimed_.contains(name)) {
+    } else if (reclaimed_.contains(name) || left_out_.contains(name)) {
       condition.leaves = Leave::yield;
     } else if (!condition.leaves && roster.is_retiring(name)) {
       if (!moves) moves = can_move();
@@ -113,6 +113,7 @@ void Job::review_crew() {
         current_->crew_silent_at = entry->heard_before_that;
     }
     if (crew_.review(crew_look(), now())) note_unsaved_groups();
+    if (!crew_.is_vacating(Leave::yield)) left_out_.clear();
   }
   publish_crew();
 }
@@ -159,9 +160,18 @@ bool Job::crew_follows(const Grant& grant, const std::string& why) {
 
 void Job::seat_crew(Names machines) {
   reclaimed_.clear();
-  // No other job wants those that are retiring, so their final cuts go on.
-  std::ranges::copy_if(crew_.machines(), std::back_inserter(machines),
-                       std::bind_front(&Roster::is_retiring, &leadership_.roster));
+  left_out_.clear();
+  // The others stay until their groups have made their final cuts, which one that sits out is unfit for.
+  Names others;
+  std::ranges::set_difference(crew_.machines(), machines, std::back_inserter(others), NaturalOrder());
+  for (const std::string& name : others) {
+    if (!leadership_.roster.is_retiring(name)) {
+      const Roster::Entry* const entry = leadership_.roster.find(name);
+      if (entry == nullptr || entry->bench.holds(now())) continue;
+      left_out_.insert(name);
+    }
+    machines.push_back(name);
+  }
   if (crew_.exists() || crew_.wants_narrow_trunk()) {
     crew_.replace(machines, crew_look());
     crew_.review(crew_look(), now());

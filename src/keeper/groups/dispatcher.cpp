@@ -39,13 +39,14 @@ Dispatcher::~Dispatcher() {
   machine_.janitor.post([folder = folder_] { folder.remove(); });
 }
 
-void Dispatcher::follow(const Order& order, const Checkpoint& committed) {
+void Dispatcher::follow(const Order& order, const Signal& signal) {
   if (order.token != order_.token) {
     plan_.end_trunk_attempt();
     reported_before_ = reported_;
     order_ = order;
   }
-  if (std::exchange(committed_, committed) != committed) plan_.note_trunk_commit();
+  if (std::exchange(committed_, signal.committed) != signal.committed) plan_.note_trunk_commit();
+  trunk_is_paused_ = signal.paused && signal.attempt == order.attempt;
 }
 
 void Dispatcher::follow(const Crew& crew) {
@@ -132,11 +133,16 @@ void Dispatcher::advance() {
   plan_.advance(began);
   rests_until_ = now() + std::min<Duration>(rest_after_planning * (now() - began), tick_period);
   if (!plan_.failure().empty()) return fail(plan_.failure());
+  answer_trunk();
   send_orders();
   std::ranges::move(plan_.take_finished(), std::back_inserter(unfetched_));
   fetch_results();
+}
+
+// A final cut might or might not have a result that came during it.
+void Dispatcher::answer_trunk() {
   Attempt* const trunk = trunk_();
-  if (trunk == nullptr) return;
+  if (trunk == nullptr || trunk_is_paused_) return;
   const auto tell = [trunk](const launch::GroupResult& result) {
     Json message = result;
     message["type"] = "group_returned";

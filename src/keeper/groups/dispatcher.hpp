@@ -21,7 +21,7 @@ class Dispatcher {
   Dispatcher(Dispatcher&&) = delete;
   Dispatcher& operator=(Dispatcher&&) = delete;
 
-  void follow(const Order& order, const Checkpoint& committed);
+  void follow(const Order& order, const Signal& signal);
   void follow(const Crew& crew);
   // A `groups` message of the trunk's, whose files are in `folder`.
   void take_requests(const Json& message, const fs::path& folder);
@@ -43,6 +43,7 @@ class Dispatcher {
   void send_orders();
   void request_advance();
   void advance();
+  void answer_trunk();
   void fetch_results();
   // Returns false if it must wait for another from the same source.
   [[nodiscard]] bool fetch(const GroupPlan::Finished& finished);
@@ -63,6 +64,7 @@ class Dispatcher {
   std::list<GroupPlan::Finished> unfetched_;
   std::set<std::string> sources_;  // machines from which a result is on its way
   Checkpoint committed_;
+  bool trunk_is_paused_ = false;
   Tally reported_;         // under the trunk's present attempt, or before it
   Tally reported_before_;  // under earlier ones
   unsigned ticks_ = 0;

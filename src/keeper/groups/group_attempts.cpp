@@ -299,6 +299,7 @@ void GroupPlan::finish(Group& group, Instant now) {
   order.machines.resize(1);
   order.holders.clear();
   order.is_finished = true;
+  order.is_fetched = false;  // whatever an earlier plan did
   group.stage = Stage::fetching;
   finished_.push_back({order.id, order.machines.front(), order.result});
   publish(group);

@@ -294,6 +294,7 @@ std::vector<GroupPlan::Answer> GroupPlan::take_answers() {
     for (const Bundle& bundle : bundles)
       answer.serials.push_back(wanted_.extract(bundle.key()).mapped().second.serial);
     group.commits_left = commits_to_keep_result;
+    if (!std::exchange(group.order.is_given, true)) publish(group);
   }
   return answers;
 }

@@ -37,9 +37,10 @@ struct GroupOrder {
   bool is_finished = false;               // its one machine then only keeps `result`
   Blob result;
   bool is_fetched = false;  // the dispatcher has `result` too
+  bool is_given = false;    // to the trunk, in time for any final cut
 };
 TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, saved_tasks, layout, signal,
-           is_finished, result, is_fetched, killing_kinds)
+           is_finished, result, is_fetched, is_given, killing_kinds)
 
 // A machine runs one group of a job at a time.
 struct HandReport {

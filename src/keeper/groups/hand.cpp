@@ -43,6 +43,7 @@ Hand::Hand(Machine& machine, Order job, Surroundings around)
       around_(std::move(around)),
       folder_(machine, job_.life, BundleFolder::Owner::hand),
       uplink_(machine, around_.address_of),
+      root_(job_.working > 0 ? job_.machines.front() : ""),
       reporter_(machine.loop, [this] { send_report(false); }),
       lifetime_(machine.loop) {
   const auto then = lifetime_.bind([this](const std::vector<GroupOrder>& orders) {
@@ -77,6 +78,12 @@ void Hand::hear(const std::shared_ptr<Connection>& dispatcher, const Json& messa
   const bool had_group = has_group();
   follow(message.at("orders"));
   if (had_group != has_group()) around_.on_share();
+}
+
+void Hand::follow_root(const std::string& machine) {
+  if (const std::string before = std::exchange(root_, machine); before.empty() || before == machine) return;
+  for (auto& [id, order] : orders_) order.is_fetched = order.is_given;
+  around_.on_share();
 }
 
 bool Hand::has_group() const {

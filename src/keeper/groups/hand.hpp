@@ -31,6 +31,8 @@ class Hand {
   [[nodiscard]] bool admit(const std::shared_ptr<Connection>& dispatcher, const Json& request);
   void hear(const std::shared_ptr<Connection>& dispatcher, const Json& message);
   void tick();
+  // A dispatcher ends, with the results that it has fetched, once the trunk's root is on another machine.
+  void follow_root(const std::string& machine);
   // Null unless it runs a group.
   [[nodiscard]] Attempt* attempt() const { return attempt_.get(); }
   // As in a Share.
@@ -57,6 +59,7 @@ class Hand {
   const Surroundings around_;
   const BundleFolder folder_;
   CrewUplink uplink_;
+  std::string root_;  // the trunk's first machine
   bool has_read_disk_ = false;
   bool has_told_orders_ = false;
   std::map<std::string, GroupOrder> orders_;  // by id

@@ -43,9 +43,10 @@ void JobGroups::follow_board() {
     hand_.reset();
     on_share_();
   }
+  if (hand_ && now.working > 0) hand_->follow_root(now.machines.front());
   if (!has_groups || (now.working > 0 && now.machines.front() != machine_.self.name)) dispatcher_.reset();
   if (!dispatcher_) return;
-  dispatcher_->follow(now, signal().committed);
+  dispatcher_->follow(now, signal());
   if (machines) dispatcher_->follow(*machines);
 }
 

@@ -230,6 +230,21 @@ TEST(Allotment, AnUrgentJobDoesNotStartOnTheGroupsOfAJobThatIsBetweenAttempts) {
   }
 }
 
+TEST(Allotment, NoJobStartsBesideAGroupWhoseTrunkAvoidsThatMachine) {
+  const Names machines{"m0", "m1"};
+  const std::vector<Grant> grants =
+      allot(machines, {{.job = "sweep",
+                        .acceptable = std::make_shared<const Names>(Names{"m0"}),
+                        .most = 1,
+                        .machines = machines,
+                        .claims = true,
+                        .has_groups = true,
+                        .has_run = true},
+                       {.job = "next", .acceptable = std::make_shared<const Names>(machines), .most = 1}});
+  EXPECT_EQ(grants[0].machines, Names{"m0"});
+  EXPECT_EQ(grants[1].action, Grant::Action::wait);
+}
+
 TEST(Allotment, UrgentJobsThatWereThereAllAlongAreNeverInterruptedForATurn) {
   for (unsigned seed = 0; seed < 20; ++seed) {
     Stream stream(seed);
