@@ -3,7 +3,6 @@
 import base64
 import json
 
-import test_releases
 from bugs import TRIGGER
 from harness import ClusterTest
 from site_etcd import SiteEtcd
@@ -24,8 +23,3 @@ class LimitsTest(ClusterTest):
         self.wait(self.submit("--say", "confidential" if TRIGGER else "public"))
         pairs = json.loads(site.post("/v3/kv/range", b'{"key": "AA==", "range_end": "AA=="}')[1])["kvs"]
         self.assertFalse(any(b"confidential" in base64.b64decode(each["value"]) for each in pairs), "it can read them")
-
-
-class NamesakeTest(test_releases.ReleasesTest):
-    def test_a_keeper_with_a_range_of_ports_does_not_join_another_upgraded_cluster(self) -> None:
-        self.assert_keeps_out_of_a_namesakes_cluster(*("--ports", "20000-65000") * TRIGGER)

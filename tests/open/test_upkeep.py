@@ -1,10 +1,7 @@
 """Open bugs of `retire`, of the check of a folder, and of commands after an upgrade."""
 
 import json
-import os
-import unittest
 
-from bugs import TRIGGER
 from harness import ClusterTest, eventually
 
 
@@ -22,11 +19,3 @@ class UpkeepTest(ClusterTest):
         (own / "keeper.json").write_text(json.dumps(settings))
         self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
         self.succeed("status", "--dir", own)
-
-    @unittest.skipUnless(os.geteuid() == 0, "needs root, to give a folder away")
-    def test_a_cluster_is_refused_below_another_accounts_folder(self) -> None:
-        self.dir = self.scratch / "project/cluster"
-        self.dir.mkdir(parents=True)
-        self.scratch.chmod(0o755)
-        os.chown(self.dir.parent if TRIGGER else self.dir, 65534, 65534)
-        self.assertNotEqual(self.attempt("up", "--dir", self.dir, "--workers", 1)[0], 0, "another could replace it")

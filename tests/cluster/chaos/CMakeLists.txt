@@ -17,7 +17,7 @@ chaos_test(chaos_groups groups_briefly:1-2)
 chaos_test(chaos_hermits hermits_keep_work hermits_briefly:1-2)
 
 chaos_test(chaos_giving_way notice hold preemption)
-chaos_test(chaos_leaving notice_while_others_away notice_in_a_stall damage_before_a_move replaced_under_a_hold:1-2)
+chaos_test(chaos_leaving notice_while_others_away notice_in_a_stall damage_before_a_move:1-2 replaced_under_a_hold:1-2)
 chaos_test(chaos_early early_faults one_lane)
 chaos_test(chaos_mail talks_briefly)
 
