@@ -23,7 +23,7 @@ from ._session import Link, Session, find_command
 from ._solver import make_way, solvers_of
 from ._submission import Argument, Content, FileName, Inputs, option_words, word
 
-UNWINDING_SECONDS = 2
+CALM_LOOKS = 20
 
 # The temporary folders that nothing refers to any more, each with the process that made it.
 dropped: dict[Path, int] = {}
@@ -39,9 +39,19 @@ def remove_or_leave(folder: Path) -> None:
     dropped.pop(folder, None)
 
 
-def remove_after_unwinding(folder: Path) -> None:
+def is_unwinding(last_traceback: object) -> bool:
+    """Whether the main thread handles an exception, as in a `finally`, or is reporting a new one."""
+    handled: object = sys._current_exceptions().get(threading.main_thread().ident)  # type: ignore
+    is_reported = getattr(sys, "last_traceback", None) is not last_traceback and not hasattr(sys, "ps1")
+    return is_reported or handled not in (None, (None, None, None))
+
+
+def remove_after_unwinding(folder: Path, last_traceback: object) -> None:
     """An exception that is to end the program may have dropped the last reference, and does not show until it has."""
-    time.sleep(UNWINDING_SECONDS)
+    calm_looks = 0
+    while calm_looks < CALM_LOOKS:
+        time.sleep(0.1)
+        calm_looks = 0 if is_unwinding(last_traceback) else calm_looks + 1
     remove_or_leave(folder)
 
 
@@ -52,7 +62,7 @@ def settle_dropped() -> None:
             remove_or_leave(folder)
 
 
-def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int, unfetched: set[str]) -> None:
+def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid: int, unsaved: set[str]) -> None:
     if os.getpid() != pid:
         return
     if (in_use := link()) is not None:
@@ -60,10 +70,11 @@ def remove_cluster(link: "weakref.ref[Link]", owner: Session, folder: Path, pid:
     owner.close()  # which leaves only results and emitted files
     # A worker of `multiprocessing` runs nothing at its exit.
     can_wait = in_use is None and threading.main_thread().is_alive() and multiprocessing.parent_process() is None
-    if not (unfetched and can_wait):
+    if not (unsaved and can_wait):
         return remove_or_leave(folder)
     dropped[folder] = pid
-    _thread.start_new_thread(remove_after_unwinding, (folder,))  # `threading` has a lock, which a finaliser could meet
+    # `threading` has a lock, which a finaliser could meet.
+    _thread.start_new_thread(remove_after_unwinding, (folder, getattr(sys, "last_traceback", None)))
 
 
 class Cluster:
@@ -90,7 +101,7 @@ class Cluster:
         self._open(link, owner)
         if dir is None:
             # Jobs and results hold the link, and their files can be read after the cluster has stopped.
-            weakref.finalize(link, remove_cluster, weakref.ref(link), owner, folder, os.getpid(), link.unfetched)
+            weakref.finalize(link, remove_cluster, weakref.ref(link), owner, folder, os.getpid(), link.unsaved)
         else:
             atexit.register(self._close)
 

@@ -41,7 +41,7 @@ class Job(concurrent.futures.Future[Result]):
         # With its life, the name cannot come to mean a later job that has the same id.
         self._name = f"{self.id}@{report['life']}" if report.get("life") and "@" not in self.id else self.id
         self._link = link
-        link.unfetched.add(self._name)
+        link.unsaved.add(self._name)
         self._line: str = report["state"]
         self._looks = itertools.count(1)
         self._newest_look = 0.0

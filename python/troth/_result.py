@@ -48,9 +48,13 @@ class Result:
 
     def save(self, folder: str | os.PathLike[str]) -> dict[str, Path]:
         """Writes the result's files to `folder`, and returns their paths by name. `Job.emitted` gives the others."""
+        paths = self._write(folder)
+        self._link.unsaved.discard(self._job)
+        return paths
+
+    def _write(self, folder: str | os.PathLike[str]) -> dict[str, Path]:
         out = str(Path(folder).absolute())
         answer = self._link.call("result", job=self._job, out=out)
-        self._link.unfetched.discard(self._job)
         paths = [Path(os.fsdecode(bytes(path))) for path in answer]
         displaced = []
         for path in paths:
@@ -88,5 +92,5 @@ class Result:
             if self._files is None:
                 folder = Path(tempfile.mkdtemp(prefix="troth-result-"))
                 remove_with(self, folder)
-                self._files = self.save(folder)
+                self._files = self._write(folder)
             return self._files

@@ -159,7 +159,7 @@ class Link:
         self.folder = folder
         # What has been saved, by job and path: an emitted file's letter, or None for a file of the result.
         self.saved: dict[tuple[str, Path], dict[str, Any] | None] = {}
-        self.unfetched: set[str] = set()  # the jobs whose results the program has not fetched
+        self.unsaved: set[str] = set()  # the jobs whose results the program has not saved
         self._command = command
         self._connect = list(connect)
         self._pid = os.getpid()

@@ -26,11 +26,17 @@ os.kill(os.getpid(), 9)
 """
 
 SAVES_NOTHING = """
-import sys, troth
+import sys, time, troth
 def solve():
     with troth.Cluster(workers=1) as cluster:
-        return cluster.submit(sys.argv[1], "script", "x:1", id="dear").result()
-print(solve(), 1 / int(sys.argv[2]))
+        result = cluster.submit(sys.argv[1], "script", "x:1", id="dear").result()
+        if "looks" in sys.argv:
+            result.names()
+        return result
+try:
+    print(solve(), 1 / int(sys.argv[2]))
+finally:
+    time.sleep(3 * ("lingers" in sys.argv))
 """
 
 
@@ -137,7 +143,17 @@ class EndingTest(ClientTest):
     def test_its_results_outlast_a_program_that_dies_of_an_exception(self) -> None:
         subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "1"], check=True, capture_output=True)
         self.assertEqual(os.listdir("tmp"), [])
-        ended = subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "0"], capture_output=True, text=True)
+        self.assert_outlasts()
+
+    def test_so_do_those_that_it_has_only_looked_at(self) -> None:
+        self.assert_outlasts("looks")
+
+    def test_they_outlast_a_slow_finally_too(self) -> None:
+        self.assert_outlasts("lingers")
+
+    def assert_outlasts(self, *words: str) -> None:
+        ended = subprocess.run([sys.executable, "-c", SAVES_NOTHING, COURIER, "0", *words],
+                               capture_output=True, text=True)
         (self.dir,) = (self.scratch / "tmp").iterdir()
         self.assertIn(f"--dir {self.dir} JOB` gives those of dear", ended.stderr)
         self.troth("result", "dear", "--out", "saved")
