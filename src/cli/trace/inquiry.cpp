@@ -45,8 +45,11 @@ Json Inquiry::request_for(const Json& question) const {
 
 // A reply that says "again" makes empty findings.
 Findings Inquiry::note(const Json& reply) {
+  if (reply.contains("again")) {
+    silent_.emplace("the coordinator", reply["again"]);
+    return {};
+  }
   Findings findings = reply;
-  if (reply.contains("again")) silent_.emplace("the coordinator", reply["again"]);
   silent_.insert(findings.silent.begin(), findings.silent.end());
   for (const std::string& token : reply.value("tokens", Names())) tokens_.insert(token);
   late_.insert(findings.late.begin(), findings.late.end());

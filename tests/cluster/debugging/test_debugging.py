@@ -130,6 +130,17 @@ class WhyTest(PatientTest):
         os.kill(victim["keeper_pid"], signal.SIGSTOP)
         self.assertRegex(self.troth("why", job), f"waits for {victim['name']}|{victim['name']} was lost")
 
+    def test_a_coordinator_that_dies_while_it_is_asked_is_no_error_in_the_reply(self) -> None:
+        job = self.admit("far", 3)
+        self.why_once(job, "The wait ends at the result of slow")
+        status = self.status()
+        silent, asked, *_, leader = sorted(status["machines"], key=lambda each: each["name"] == status["coordinator"])
+        os.kill(silent["keeper_pid"], signal.SIGSTOP)
+        asking = self.start("why", "--dir", self.dir, "--connect", asked["address"], job)
+        time.sleep(0.6)  # Any moment must pass. At this one, the coordinator is likely to wait for the silent machine.
+        os.kill(leader["keeper_pid"], signal.SIGKILL)
+        self.assertNotIn("json.exception", asking.communicate()[1])
+
 
 class RelayedWhyTest(PatientTest):
     machines = 40
