@@ -129,13 +129,28 @@ void Replica::mend() {
 // A full disk cannot note the new layout, so after a restart its copy would pass for one of the last era.
 void Replica::drop_if_replaced() {
   const Layout layout = peers_.layout();
-  if (!view().full || layout.etcd || layout.holders.size() < 2 || layout.find(options_.machine) != nullptr)
-    return;
-  const auto is_seated = [&](const Holder& holder) {
+  if (view().full && !layout.etcd && is_held_by_others(layout)) drop();
+}
+
+bool Replica::is_held_by_others(const Layout& layout) const {
+  const auto serves = [&](const Holder& holder) {
     const std::optional<View> theirs = peers_.view_of(holder.machine, Peers::other_silence);
-    return theirs && theirs->seat == holder.seat;
+    return holder.machine != options_.machine && theirs && theirs->seat == holder.seat &&
+           (theirs->working || !layout.etcd);
   };
-  if (std::ranges::all_of(layout.holders, is_seated)) drop();
+  return layout.holders.size() > 1 && std::ranges::all_of(layout.holders, serves);
+}
+
+bool Replica::clear_up_to(std::uint64_t era) {
+  const std::unique_lock lock(command_mutex_, std::try_to_lock);
+  const Layout layout = peers_.layout();
+  if (!lock || (layout.etcd && layout.era <= era) || !is_held_by_others(layout)) return false;
+  if (const std::optional<Copy> copy = load();
+      copy && copy->layout.era <= era && copy->layout.era < layout.era) {
+    launcher_.keep_only("");
+    drop();
+  }
+  return true;
 }
 
 void Replica::dismiss(const std::string& offer) {

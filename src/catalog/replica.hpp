@@ -95,6 +95,9 @@ class Replica {
   // Deletes the copy, which two others now have, if the `offer` that seal() made still stands.
   void dismiss(const std::string& offer);
 
+  // Deletes a copy of that era or an earlier one, which others have gone on from. False if that must wait.
+  [[nodiscard]] bool clear_up_to(std::uint64_t era);
+
   // As the second holder of files.
   void mirror(const std::string& token, Version version, const std::vector<Write>& last_writes);
 
@@ -122,6 +125,7 @@ class Replica {
   [[nodiscard]] Copy sealed_copy(const std::string& offer) const;
   void mend_file();
   void drop_if_replaced();  // in case dismiss() never comes
+  [[nodiscard]] bool is_held_by_others(const Layout& layout) const;
   void drop();
   [[nodiscard]] std::set<std::string> note_unused_offer();
 

@@ -73,7 +73,8 @@ class Steward {
   std::string token_;    // of the era last seen
   Instant era_seen_;     // when it was first seen
   Instant era_active_;   // when it was last seen to be active
-  Layout renewed_;       // the last that this machine began to end while it worked
+  std::uint64_t cleared_era_ = 0;
+  Layout renewed_;  // the last that this machine began to end while it worked
   std::map<std::string, std::string> renewed_with_;  // Peers::processes() then
 
   std::atomic<std::uint64_t> era_to_end_ = 0;

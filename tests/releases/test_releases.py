@@ -192,6 +192,18 @@ class ReleasesTest(ReleaseCase):
         eventually("no file has them", lambda: not files_with(TOKENS["talking"], self.dir))
         self.assert_has_talked("talked", LARGE_MEBIBYTES)
 
+    def test_a_holder_that_was_replaced_clears_those_variables_when_it_returns(self) -> None:
+        self.unpack(HERE / "180993d5/later.tar.xz")
+        self.troth("up", "--restored")
+        self.troth("up", "--machines", 4)
+        self.kill_machines("m2")
+        eventually("it is replaced", lambda: self.status()["catalog"]["holders"] == ["m0", "m1", "m3"])
+        self.troth("cancel", "talking")
+        self.troth("delete", "talking")
+        self.assertTrue(files_with(TOKENS["talking"], self.folder("m2") / "catalog"))
+        self.succeed("keeper", "--dir", self.folder("m2"), "--detach")
+        eventually("no file has them", lambda: not files_with(TOKENS["talking"], self.dir))
+
     def test_a_backup_of_an_earlier_release_is_asked_what_it_is(self) -> None:
         self.unpack(HERE / "0.1.0/2.tar.xz")
         self.dir = shutil.copytree(self.dir, self.scratch / "backup")
