@@ -142,9 +142,15 @@ void Job::save(Action then) {
     if (then) then();
     leadership_.wake();
   };
+  // Whoever sees the end must have seen every letter.
+  const Action show_last = [this, show, ends = has_ended(record_.state)] {
+    ends&& mailbox_ ? mailbox_->after_writes(show) : show();
+  };
   const bool makes_done = record_.state == "done" && !ended();
   write_job(leadership_.ledger, with_report(std::move(written)), !accepted_,
-            lifetime_.bind([this, makes_done, show] { makes_done ? result_->note_recorded(show) : show(); }));
+            lifetime_.bind([this, makes_done, show_last] {
+              makes_done ? result_->note_recorded(show_last) : show_last();
+            }));
 }
 
 void Job::save_spending() {
