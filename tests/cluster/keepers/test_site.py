@@ -475,19 +475,28 @@ class EndpointTest(SiteCase):
         return ("--etcd-endpoints", f"https://127.0.0.1:{server.server_port}", *site.files)
 
     def test_a_member_that_hides_a_record_is_passed_over(self) -> None:
+        asked = threading.local()
+        damaged: dict[str, str] = {}  # the first that is asked for a job
+
         def hide_jobs(path: str, request: bytes) -> tuple[int, bytes]:
             status, body = SiteEtcd.post(self.site, path, request)
             answer = json.loads(body)
-            for found in (each.get("response_range", {}) for each in answer.get("responses", [])):
-                found["kvs"] = [pair for pair in found.get("kvs", []) if b"/job/" not in base64.b64decode(pair["key"])]
+            for pairs in (each.get("response_range", {}).get("kvs", []) for each in answer.get("responses", [])):
+                others = [pair for pair in pairs if b"/job/" not in base64.b64decode(pair["key"])]
+                if others != pairs and damaged.setdefault("member", asked.member) == asked.member:
+                    pairs[:] = others
             return status, json.dumps(answer).encode()
 
+        def start_member(name: str) -> object:
+            return self.start_gateway("3.4.23", lambda _: setattr(asked, "member", name))[1]
+
         self.enterContext(unittest.mock.patch.object(self.site, "post", hide_jobs))
-        self.up(1, "--etcd-endpoints", f"{self.start_gateway('3.4.23')[1]},{self.site.url}", *self.site.files)
+        self.up(1, "--etcd-endpoints", f"{start_member('a')},{start_member('b')}", *self.site.files)
         job = self.finish("kept")
         self.troth("down")
         self.troth("up")
-        self.assertEqual(self.job(job).get("state"), "done")
+        self.assertEqual(self.troth("result", job), "kept\n")
+        self.assertEqual((self.job(job).get("state"), len(damaged)), ("done", 1))
 
     def test_an_old_record_is_not_believed_though_no_other_member_is_named(self) -> None:
         self.up(1, *self.site.options)
