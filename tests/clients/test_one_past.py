@@ -55,6 +55,18 @@ class OnePastTest(ResumingCase):
         self.assertEqual(self.finish(*steps).returncode, 0)
         self.assertEqual(texts_in(self.out), {"x": "1", "y": "2"})
 
+    def test_a_checkpoint_that_lost_a_message_does_not_return_with_another(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
+        steps = ("word", "x=", "go", "word")
+        run, job = self.begin(*steps)
+        self.tell(job, "word", "A")
+        self.stop_after("x", run)
+        next(self.scratch.glob("saved/*/*/sent/word")).unlink()
+        run, job = self.begin(*steps)
+        self.tell(job, "word", "B")
+        self.stop_after("x", run, signal.SIGKILL)
+        self.assertEqual(json.loads(self.finish(*steps).stdout)["result"], "BB")
+
     def test_no_message_overtakes_the_inherited_ones(self) -> None:
         steps = ("word", "x=", "go")
         run, job = self.begin(*steps)

@@ -9,6 +9,13 @@ namespace troth::cli {
 namespace {
 
 constexpr std::uint64_t full_batch_bytes = std::uint64_t{64} << 20;
+// In a run's folder: the runs from which it had every letter.
+constexpr const char* forebears_file = "forebears";
+
+bool descends_from(const fs::path& run, const fs::path& other) {
+  return keeper::read_if_present(run / forebears_file).value_or("").find(other.filename()) !=
+         std::string::npos;
+}
 
 // None if it is damaged.
 std::optional<keeper::Blob> contents_of(const fs::path& envelope) {
@@ -19,40 +26,47 @@ std::optional<keeper::Blob> contents_of(const fs::path& envelope) {
   }
 }
 
-bool inherit_kind(const std::vector<fs::path>& earlier, const fs::path& own, bool is_emitted) {
+// Returns the runs that have lost a letter.
+std::set<fs::path> inherit_kind(const std::vector<fs::path>& earlier, const fs::path& own, bool is_emitted) {
   const fs::path folder = keeper::lasting_envelopes(own, is_emitted);
   make_durable_folder(folder);
-  std::set<fs::path> taken;
-  std::vector<fs::path> damaged;
+  std::map<fs::path, fs::path> taken;    // The run that gave each name.
+  std::map<fs::path, fs::path> damaged;  // The run of each such envelope.
   for (const fs::path& run : earlier) {
     std::istringstream names(keeper::read_if_present(keeper::lasting_names(run, is_emitted)).value_or(""));
     for (std::string name; std::getline(names, name, '\0') && !names.eof();) {
       const fs::path envelope = keeper::lasting_envelopes(run, is_emitted) / name;
-      if (!name.empty() && !fs::exists(envelope)) damaged.push_back(envelope);
+      if (!name.empty() && !fs::exists(envelope)) damaged[envelope] = run;
     }
     for (const fs::path& envelope : keeper::read_folder(keeper::lasting_envelopes(run, is_emitted))) {
       const fs::path name = envelope.filename();
       if (taken.contains(name)) continue;
       if (!contents_of(envelope)) {
-        damaged.push_back(envelope);
+        damaged[envelope] = run;
         continue;
       }
       fs::remove(folder / name);  // an earlier try may have left half of it
       link_or_copy(envelope, folder / name);
       fs::last_write_time(folder / name, fs::last_write_time(envelope));
-      taken.insert(name);
+      taken[name] = run;
     }
   }
   std::string names;
-  for (const fs::path& name : taken) {
+  for (const auto& [name, run] : taken) {
     OpenFile(folder / name, O_RDONLY).sync();
     names += name.string() + '\0';
   }
   OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
   replace_whole_file(keeper::lasting_names(own, is_emitted), names);
-  std::erase_if(damaged, [&](const fs::path& envelope) { return taken.contains(envelope.filename()); });
-  for (const fs::path& envelope : damaged) remark("troth: {} is damaged or gone\n", envelope.string());
-  return damaged.empty();
+  std::set<fs::path> incomplete;
+  for (const auto& [envelope, run] : damaged) {
+    const auto giver = taken.find(envelope.filename());
+    if (giver == taken.end()) remark("troth: {} is damaged or gone\n", envelope.string());
+    // A run that began without the letter may have been given other bytes.
+    if (giver == taken.end() || !(descends_from(giver->second, run) || descends_from(run, giver->second)))
+      incomplete.insert(run);
+  }
+  return incomplete;
 }
 
 }  // namespace
@@ -75,8 +89,14 @@ bool letters_agree(const fs::path& one, const fs::path& other) {
 }
 
 bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) {
-  const bool has_messages = inherit_kind(earlier, own, false);
-  return inherit_kind(earlier, own, true) && has_messages;
+  std::vector<fs::path> whole = earlier;
+  for (const bool is_emitted : {false, true}) {
+    for (const fs::path& run : inherit_kind(earlier, own, is_emitted)) std::erase(whole, run);
+  }
+  std::string forebears;
+  for (const fs::path& run : whole) forebears += run.filename().string() + '\n';
+  replace_whole_file(own / forebears_file, forebears);
+  return whole == earlier;
 }
 
 std::vector<LetterBatch> letters_of(const fs::path& run) {

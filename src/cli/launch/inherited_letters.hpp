@@ -11,7 +11,8 @@ namespace troth::cli {
 // Whether no name has a sound envelope in each, with other bytes.
 [[nodiscard]] bool letters_agree(const fs::path& one, const fs::path& other);
 
-// Gives `own` a sound envelope for each letter of the `earlier` runs. Returns false if one has none.
+// Gives `own` a sound envelope for each letter of the `earlier` runs. Returns false if one has none
+// that is known to have the same bytes.
 [[nodiscard]] bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own);
 
 // In their order.
