@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from ._errors import Error
 from ._session import Link
 from ._submission import word, write_content
 
@@ -71,26 +72,41 @@ class Mail:
     def find(self, name: str, timeout: float | None) -> Emitted:
         for letter in self._await(timeout, name=name):
             return Emitted(self._link, self._job, letter)
+        self._raise_ending()
         raise KeyError(f"job {self._job.partition('@')[0]} is done, and has emitted no file {name}")
 
     def each(self, timeout: float | None) -> Iterator[Emitted]:
+        """A restored catalog may list the files in another order, so they are listed again at the job's end."""
+        given: dict[str, str] = {}
+        for _ in range(2):
+            unlisted = set(given)
+            for letter in self._list(timeout):
+                name, digest = letter["name"], letter["blob"]["hash"]
+                if name not in given:
+                    given[name] = digest
+                    yield Emitted(self._link, self._job, letter)
+                elif given[name] != digest:
+                    raise Error(f"the catalog has gone back, and the job's file {name} now has other bytes")
+                unlisted.discard(name)
+        self._raise_ending()
+        if unlisted:
+            raise Error(f"the catalog has gone back, and no longer has the job's file {min(unlisted)}")
+
+    def _list(self, timeout: float | None) -> Iterator[dict[str, Any]]:
         seen = 0
         while letters := self._await(timeout, after=seen):
             seen += len(letters)
-            yield from (Emitted(self._link, self._job, letter) for letter in letters)
+            yield from letters
 
     def _await(self, timeout: float | None, **which: object) -> list[dict[str, Any]]:
-        """Returns none only if the job is done."""
+        """Returns none only if the job has ended."""
         deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
         while True:
             is_late = time.monotonic() >= deadline
             left = deadline - time.monotonic()
             seconds = max(left, 0) + LATENESS_SECONDS if left < LONGEST_CALL_SECONDS else None
             answer = self._link.call("emitted", seconds=seconds, job=self._job, which={**which, "at_once": is_late})
-            if answer["letters"]:
+            if answer["letters"] or answer["ended"]:
                 return list(answer["letters"])
-            if answer["ended"]:
-                self._raise_ending()
-                return []
             if time.monotonic() >= deadline:
                 raise concurrent.futures.TimeoutError(f"the job has emitted no such file within {timeout} s")

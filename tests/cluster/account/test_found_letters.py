@@ -1,11 +1,25 @@
 """A job that takes up its result after a restore gets back the messages and emitted files that it names."""
 
+import pathlib
+import sys
+
 from account.test_pasts import PastCase
-from harness import decay
+from harness import BIN, decay
 from mail.test_mail import PEN_PAL, message
 
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[3] / "python"))
+import troth  # noqa: E402
 
-class FoundLetterTest(PastCase):
+
+class FoundCase(PastCase):
+    def lose_programs(self) -> None:
+        """As a job does soon after its end."""
+        for file in [*self.dir.glob("machines/*/kept/*/*"), *self.dir.glob("machines/*/cache/*")]:
+            if file.read_bytes().startswith(b"\x7fELF"):
+                file.unlink()
+
+
+class FoundLetterTest(FoundCase):
     def finish_after_backup(self, turns: int, *options: object) -> None:
         """Leaves the cluster stopped, with a catalog that knows only the first turn."""
         self.up(3)
@@ -16,9 +30,9 @@ class FoundLetterTest(PastCase):
         self.talk("a", turns)
         self.assert_echoed("a")
         self.restore(*self.catalogs)
-        for file in [*self.dir.glob("machines/*/kept/*/*"), *self.dir.glob("machines/*/cache/*"), *self.out.iterdir()]:
-            if file.parent == self.out or file.read_bytes().startswith(b"\x7fELF"):
-                file.unlink()
+        self.lose_programs()
+        for file in self.out.iterdir():
+            file.unlink()
 
     def test_a_running_cluster_gives_them(self) -> None:
         self.finish_after_backup(3)
@@ -44,3 +58,34 @@ class FoundLetterTest(PastCase):
         self.wait("a")
         self.assert_refused("has lost 1 of the job's 4", "result", "--dir", self.dir, "a", "--out", self.out)
         self.assertEqual(self.written() | {"out-2": message(2)}, self.echoes())
+
+
+class IterationTest(FoundCase):
+    def begin_to_read(self, *words: object) -> None:
+        self.up(3)
+        self.troth("submit", "--id", "a", "--", *words)
+        self.troth("hold", "a")
+        self.back_up("m0", "m1", "m2")
+        self.troth("up")
+        self.troth("resume", "a")
+        self.files = self.enterContext(troth.Cluster.join(self.dir, command=BIN / "troth")).job("a").emitted()
+
+    def test_python_gives_each_file_once_although_their_order_changes(self) -> None:
+        self.begin_to_read(PEN_PAL.with_name("courier"), "script", "go", "z=1", "more", "y=2", "x=3")
+        self.send("a", "go", b"")
+        self.assertEqual(next(self.files).name, "z")
+        self.send("a", "more", b"")
+        self.wait("a")
+        self.restore(*self.catalogs)
+        self.lose_programs()
+        self.troth("up")
+        self.assertEqual(sorted(file.name for file in self.files), ["x", "y"])
+
+    def test_python_puts_together_no_two_pasts(self) -> None:
+        self.begin_to_read(PEN_PAL, "echo")
+        self.converse(b"monday")
+        self.assertEqual(next(self.files).read(), b"monday")
+        self.copy_backup_over()
+        self.troth("resume", "a")
+        self.converse(b"tuesday", b"wednesday", b"")
+        self.assertRaisesRegex(troth.Error, "out-0 now has other bytes", list, self.files)
