@@ -44,7 +44,7 @@ TEST(Sampler, ANodeThatDiesWithTheFirstOfItsDomainWasNotKilledFromOutside) {
   sampler.add_domain({crashed.pid, orphan.pid}, 0);
   sampler.add_domain({sound.pid, victim.pid}, 2);
   const Verdict verdict = first.get();
-  EXPECT_EQ(verdict.text, "node 3 was killed");
+  EXPECT_EQ(verdict.text, "node 3 was killed by signal 9 (SIGKILL)");
   EXPECT_EQ(verdict.subject, signalled);
 }
 

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "control/policy.hpp"
+#include "control/process.hpp"
 
 namespace troth::keeper {
 
@@ -60,7 +61,7 @@ Verdict examine(Node& node, const Node& first, Duration interval) {
   if (fields[exit_code_field] == std::to_string(SIGKILL)) {
     // However a domain's first node ends, the kernel kills the others. That is no kill from outside.
     if (&node != &first && has_begun_to_exit(first)) return {};
-    return {Trouble::exited, fmt::format("node {} was killed", node.index), signalled};
+    return {Trouble::exited, fmt::format("node {} {}", node.index, describe_exit(SIGKILL)), signalled};
   }
   node.stopped_for = fields.front() == "T" ? node.stopped_for + interval : 0s;
   if (node.stopped_for > stop_patience)
