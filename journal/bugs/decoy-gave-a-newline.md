@@ -3,11 +3,12 @@
 - **Found by** a model testing the clients.
 - **Showed as** that byte in whatever the task wrote before its job failed.
 - **Cause.** The [decoy](../standard-input.md) held one newline, so that a program which first asks for the size would go on to read, and leave a mark.
-- **Fix.** For a file, the decoy has its first 64 KiB and stands where `main` had got to. For `/dev/null` it is empty. For a pipe or terminal it stands past its end, so a read gets nothing. A lease holds up any `open` of `/dev/stdin`, which counts as a read.
+- **Fix.** For a file of up to 64 KiB, the decoy is a whole copy and stands where `main` had got to. For `/dev/null` it is empty. For a larger file, a pipe or a terminal it stands past its end, so a read gets nothing. A lease holds up any `open` of `/dev/stdin`, which counts as a read.
+  A task's seek or `pread` ends up past its one byte, and `mmap` fails and counts as a read.
 - **Test.** `DecoyTest` in tests/clients/test_open_input.py.
 - **Cost.** A copy of up to 64 KiB in each domain.
 - **What failed.** A Troth program that a task started copied its parent's decoy, and so failed that job. It now knows one by its name.
-- **Left.** The job fails in each of these. A task that reads a larger file sees it end early. One that maps, rewinds or calls `pread` on what is really a pipe sees one zero.
+- **Left.** A child process that seeks in that decoy, maps it or calls `pread` sees one zero, and so does a wholly static program with the last two. The job fails.
 
 No object of the kernel's gives nothing, marks every read, and yet looks worth reading:
 
@@ -16,4 +17,5 @@ No object of the kernel's gives nothing, marks every read, and yet looks worth r
 | An empty file | A program that reads as many bytes as `fstat` gives makes no call, and answers for an empty input |
 | An empty pipe | Its reader waits unseen, and one that polls decides that there is no input |
 | A socket with a pending error | It marks a read, but `/dev/stdin` fails to open with no mark |
+| A pipe with the real first bytes | It is no stand-in for a file, whose size and mapping fail with no mark, and a silent pipe has no first bytes |
 | A terminal with a pending Ctrl-D | A program that tests `isatty` reads nothing |

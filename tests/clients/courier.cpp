@@ -9,6 +9,7 @@
 //
 // A step is NAME=TEXT to emit, NAME to receive, or NAME:TEXT for a file of the result. A TEXT
 // may be $VARIABLE.
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -38,7 +39,16 @@ Bytes steal() {
 
 void peek(const std::string& way) {
   std::ofstream seen("seen");
-  if (way == "stream") seen << std::cin.rdbuf();
+  if (way == "rewind") std::rewind(stdin);
+  if (way == "seek") lseek(STDIN_FILENO, 0, SEEK_SET);
+  if (way == "measure") std::cin.seekg(0, std::ios::end).seekg(0);
+  if (std::array<char, 16> bytes{}; way == "pread")
+    seen.write(bytes.data(), std::max<ssize_t>(pread(STDIN_FILENO, bytes.data(), bytes.size(), 0), 0));
+  if (struct stat input{}; way == "map" && fstat(STDIN_FILENO, &input) == 0) {
+    const void* const bytes = mmap(nullptr, input.st_size, PROT_READ, MAP_PRIVATE, STDIN_FILENO, 0);
+    if (bytes != MAP_FAILED) seen.write(static_cast<const char*>(bytes), input.st_size);
+  }
+  if (way == "stream" || way == "rewind" || way == "seek" || way == "measure") seen << std::cin.rdbuf();
   if (way == "name") seen << std::ifstream("/dev/stdin").rdbuf();
   if (struct stat input{}; way == "size" && fstat(STDIN_FILENO, &input) == 0) {
     std::string bytes(input.st_size, ' ');

@@ -58,13 +58,14 @@ class EndlessTest(CourierCase):
 class DecoyTest(CourierCase):
     def test_a_task_that_reads_sees_no_byte_that_nobody_gave(self) -> None:
         (self.scratch / "numbers").write_text("12")
-        forms = {"{} <numbers": "12", "cat numbers | {}": "", "{} </dev/null": "", ": | {}": ""}
-        for way in ("stream", "name", "size", "cat", "cat /dev/stdin"):
+        (self.scratch / "large").write_text("1" * 100_000)
+        forms = {"{} <numbers": "12", "{} <large": "", "cat numbers | {}": "", "{} </dev/null": "", ": | {}": ""}
+        for way in ("stream", "name", "size", "cat", "cat /dev/stdin", "rewind", "seek", "measure", "pread", "map"):
             for form, seen in forms.items():
                 with self.subTest(way=way, form=form):
                     ended = self.execute("sh", "-c", form.format(f"{COURIER} peek '{way}'"))
                     self.assertEqual((self.scratch / "seen").read_text(), seen)
-                    if (way, form) != ("size", "{} </dev/null"):  # which reads nothing
+                    if way not in ("size", "map") or form != "{} </dev/null":  # those read nothing
                         self.assertEqual(ended.returncode, 1)
                         self.assertIn("was read after troth::run had begun", ended.stderr)
 

@@ -13,6 +13,7 @@
 #include <fstream>
 
 #include "base/whole_file.hpp"
+#include "runtime/guest/decoy_byte.hpp"
 #include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
@@ -71,10 +72,11 @@ InputDecoy::InputDecoy() {
   std::erase_if(readers, may_be_for_printing);
   struct stat input {};
   checked(fstat(STDIN_FILENO, &input));
-  if (S_ISREG(input.st_mode) && !is_anothers_decoy()) {
-    copy_beginning();
-  } else if (const dev_t null = makedev(memory_devices, 3); input.st_rdev != null) {
+  is_whole_ = S_ISREG(input.st_mode) ? !is_anothers_decoy() && copy_whole()
+                                     : input.st_rdev == makedev(memory_devices, 3);
+  if (!is_whole_) {
     stand_for_stream();
+    hide_byte_of_decoy(decoy_, readers);
   }
   lseek(decoy_, past_the_end, SEEK_SET);
   const std::array<timespec, 2> never{};
@@ -87,11 +89,13 @@ InputDecoy::InputDecoy() {
   for (const int printer : printers) allow_only_writes(printer);
 }
 
-void InputDecoy::copy_beginning() const {
-  if (mode_of(STDIN_FILENO) == O_WRONLY) return;
-  std::string bytes(most_copied_bytes, '\0');
+bool InputDecoy::copy_whole() const {
+  if (mode_of(STDIN_FILENO) == O_WRONLY) return true;
+  std::string bytes(most_copied_bytes + 1, '\0');
   bytes.resize(checked(static_cast<int>(pread(STDIN_FILENO, bytes.data(), bytes.size(), 0))));
+  if (std::ssize(bytes) > most_copied_bytes) return false;
   write_all(decoy_, bytes, "a copy of the standard input");
+  return true;
 }
 
 // It must have a size, or a program that asks for that would read nothing, and so leave no mark.
@@ -103,7 +107,7 @@ void InputDecoy::stand_for_stream() {
 }
 
 void InputDecoy::move_to(off_t place) const {
-  if (place < most_copied_bytes) lseek(decoy_, std::max<off_t>(place, 0), SEEK_SET);
+  if (is_whole_) lseek(decoy_, std::max<off_t>(place, 0), SEEK_SET);
 }
 
 void InputDecoy::allow_only_writes(int descriptor) {

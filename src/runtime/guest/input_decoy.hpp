@@ -2,7 +2,7 @@
 // file's time of access at any read or mapping, by any process through any descriptor, so nothing need watch
 // calls or ask who made them.
 //
-// For a file it has that file's first bytes. For a pipe or terminal, whose bytes are not known, it stands
+// For a small file it has that file's bytes. For a large one, a pipe or a terminal, it stands
 // past its end and cannot be opened again. See journal/bugs/decoy-gave-a-newline.md.
 #pragma once
 
@@ -43,12 +43,13 @@ class InputDecoy {
     int kept;
   };
 
-  void copy_beginning() const;
+  [[nodiscard]] bool copy_whole() const;
   void stand_for_stream();
   void give_up_lease() const;
   void allow_only_writes(int descriptor);
 
   const int decoy_ = make_file_in_memory();
+  bool is_whole_ = false;
   bool has_lease_ = false;
   std::vector<Replaced> replaced_;
   std::vector<Replaced> printers_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -14,6 +15,7 @@
 #include <mutex>
 #include <set>
 
+#include "runtime/guest/decoy_byte.hpp"
 #include "runtime/guest/replaced_calls.hpp"
 
 // The C library's other ways to these, which a program that is wholly static has too.
@@ -83,14 +85,18 @@ bool prepare_to_seek(std::FILE* stream, off_t offset, int whence) {
 int seek_stream(std::FILE* stream, off_t offset, int whence) {
   constexpr int both_directions = 3;
   if (!prepare_to_seek(stream, offset, whence)) return -1;
-  if (library_fseeko != nullptr) return library_fseeko(stream, offset, whence);
-  return _IO_seekoff(stream, offset, whence, both_directions) == -1 ? -1 : 0;
+  const bool has_moved = library_fseeko != nullptr
+                             ? library_fseeko(stream, offset, whence) == 0
+                             : _IO_seekoff(stream, offset, whence, both_directions) != -1;
+  if (pass_byte_of_decoy(stream->_fileno)) __fpurge(stream);
+  return has_moved ? 0 : -1;
 }
 
 off_t seek_alone(int descriptor, off_t offset, int whence) {
-  return !may_part(descriptor, offset, whence) || take_own_place(descriptor, offset, whence)
-             ? seek(descriptor, offset, whence)
-             : -1;
+  if (may_part(descriptor, offset, whence) && !take_own_place(descriptor, offset, whence)) return -1;
+  const off_t place = seek(descriptor, offset, whence);
+  if (place == 0) pass_byte_of_decoy(descriptor);
+  return place;
 }
 
 }  // namespace

@@ -1,0 +1,61 @@
+#include "runtime/guest/decoy_byte.hpp"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+
+#include "runtime/guest/imports.hpp"
+#include "runtime/guest/seeks.hpp"
+
+namespace troth::runtime {
+namespace {
+
+struct HollowDecoy {
+  std::pair<dev_t, ino_t> file;
+  std::vector<int> descriptors;
+};
+
+std::atomic<const HollowDecoy*> hollow_decoy = nullptr;  // never destroyed, since tasks may outlast main()
+decltype(&pread) library_pread = nullptr;
+decltype(&mmap) library_mmap = nullptr;
+
+bool is_hollow(int descriptor) {
+  const HollowDecoy* const decoy = hollow_decoy.load();
+  return decoy != nullptr && std::ranges::count(decoy->descriptors, descriptor) != 0 &&
+         file_of(descriptor) == decoy->file;
+}
+
+// A read at the end leaves the mark all the same.
+ssize_t guarded_pread(int descriptor, void* room, std::size_t bytes, off_t offset) {
+  return library_pread(descriptor, room, bytes, offset == 0 && is_hollow(descriptor) ? 1 : offset);
+}
+
+void* guarded_mmap(void* address, std::size_t bytes, int access, int kind, int descriptor,
+                   off_t offset) noexcept {
+  if ((kind & MAP_ANONYMOUS) != 0 || !is_hollow(descriptor))
+    return library_mmap(address, bytes, access, kind, descriptor, offset);
+  char unused = 0;
+  library_pread(descriptor, &unused, 1, 1);
+  errno = ENODEV;  // as for a pipe
+  return MAP_FAILED;
+}
+
+}  // namespace
+
+void hide_byte_of_decoy(int decoy, const std::vector<int>& descriptors) {
+  hollow_decoy = new HollowDecoy{file_of(decoy), descriptors};
+  redirect_calls([](std::string_view name, void* function) -> void* {
+    if (name == "pread" || name == "pread64") return in_place_of(library_pread, function, guarded_pread);
+    return name == "mmap" || name == "mmap64" ? in_place_of(library_mmap, function, guarded_mmap) : nullptr;
+  });
+}
+
+bool pass_byte_of_decoy(int descriptor) {
+  return is_hollow(descriptor) && syscall(SYS_lseek, descriptor, off_t{1}, SEEK_SET) == 1;
+}
+
+}  // namespace troth::runtime
