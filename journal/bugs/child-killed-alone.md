@@ -19,6 +19,12 @@ The second kind never is, and fails the job by name if it persists.
 **Cost.** A program whose tools kill themselves loses three attempts or more for each function that runs them.
 
 **What cannot be seen.** A tool that handles the signal and exits as it likes, or hides its own child's death, leaves no trace that an unprivileged process can read. Nor can three kills of one task's child be told from its own habit.
-A wholly static program's `system` and `pclose` do not go through Troth, and a direct run has no attempt to go back to.
+
+No count would do better. The kernel tells a parent only the signal's number, so a tool that kills itself in every run, and one that is killed from outside in each of the first N, give the same N histories.
+The first job's right answer has the status, and the second's does not. A rule that ever ends the first is wrong for the second.
+
+A direct run is the case of N = 1, since it cannot undo a task, or run `main` again on an input that it has used up. Only a kill for lack of memory leaves other evidence, and that fails it by name.
+
+In a wholly static program, `kill` and the C library's own `waitpid` are overwritten with jumps to Troth's, so `system` and `pclose` are seen there too. The test is tests/launching/test_static.py.
 
 To take every such death for a fault was rejected, since released programs with `timeout` would fail.

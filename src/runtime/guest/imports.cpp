@@ -5,9 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <cstring>
 #include <span>
-#include <vector>
 
 namespace troth::runtime {
 namespace {
@@ -115,8 +116,29 @@ struct Change {
 
 }  // namespace
 
+// The program comes first. A static one may have opened the shared C library too, as for iconv().
+bool is_wholly_static() {
+  const auto look = [](dl_phdr_info* file, std::size_t, void*) {
+    const std::span segments(file->dlpi_phdr, file->dlpi_phnum);
+    return std::ranges::count(segments, Elf64_Word{PT_INTERP}, &Elf64_Phdr::p_type) == 0 ? 1 : -1;
+  };
+  return dl_iterate_phdr(look, nullptr) == 1;
+}
+
+void overwrite_function(void* function, void* replacement) {
+  std::array<std::uint8_t, 5> jump{0xe9};
+  const std::uintptr_t end = reinterpret_cast<std::uintptr_t>(function) + jump.size();
+  const auto distance = static_cast<std::uint32_t>(reinterpret_cast<std::uintptr_t>(replacement) - end);
+  std::memcpy(&jump[1], &distance, sizeof distance);
+  const std::uintptr_t page = reinterpret_cast<std::uintptr_t>(function) / getpagesize() * getpagesize();
+  if (mprotect(reinterpret_cast<void*>(page), end - page, PROT_READ | PROT_WRITE | PROT_EXEC) != 0) return;
+  std::memcpy(function, jump.data(), jump.size());
+  mprotect(reinterpret_cast<void*>(page), end - page, PROT_READ | PROT_EXEC);
+}
+
 void redirect_calls(void* (*choose)(std::string_view, void*)) {
-  std::vector<Change> changes;
+  std::array<Change, 128> changes;  // preloaded/ has no heap
+  std::size_t count = 0;
   // Whatever is bound from now on finds the replacement in the C library's own table.
   each_file([&](const LoadedFile& file) {
     for (Elf64_Sym& symbol : file.is_c_library() ? file.symbols() : std::span<Elf64_Sym>()) {
@@ -124,14 +146,14 @@ void redirect_calls(void* (*choose)(std::string_view, void*)) {
       const std::uintptr_t from = file.base() + symbol.st_value;
       const auto to =
           reinterpret_cast<std::uintptr_t>(choose(file.name_of(symbol), reinterpret_cast<void*>(from)));
-      if (to == 0) continue;
-      changes.push_back({file.name_of(symbol), from, to});
+      if (to == 0 || count == changes.size()) continue;
+      changes[count++] = {file.name_of(symbol), from, to};
       file.overwrite(symbol.st_value, to - file.base());
     }
   });
   each_file([&](const LoadedFile& file) {
     file.each_import([&](std::string_view name, std::uintptr_t& word) {
-      for (const Change& change : changes) {
+      for (const Change& change : std::span(changes.data(), count)) {
         if (word == change.from && name == change.name) file.overwrite(word, change.to);
       }
     });

@@ -11,6 +11,11 @@ namespace troth::runtime {
 // else is left alone. Requires: no other thread is opening a library.
 void redirect_calls(void* (*choose)(std::string_view name, void* function));
 
+// Such a program has no imports to redirect.
+[[nodiscard]] bool is_wholly_static();
+// For such a program. The function is lost, even to the C library. Requires: no thread is inside it.
+void overwrite_function(void* function, void* replacement);
+
 // For `choose`. It keeps `function` for the replacement to call.
 template <class Function>
 void* in_place_of(Function*& kept, void* function, std::type_identity_t<Function>* replacement) {

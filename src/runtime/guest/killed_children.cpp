@@ -2,24 +2,34 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <optional>
 #include <utility>
 
 #include "base/limits.hpp"
 #include "runtime/domain/task.hpp"
+#include "runtime/guest/children.hpp"
 #include "runtime/guest/imports.hpp"
 #include "runtime/inspect/crash.hpp"
+
+// The name by which the C library's system() and pclose() call it.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" pid_t __waitpid(pid_t child, int* status, int options);
 
 namespace troth::runtime {
 namespace {
 
-// Since its last wait. pclose() does not say which child it has waited for.
-constinit thread_local bool thread_has_signalled = false;
+// The task that has sent a signal since this thread last started or awaited a tool. pclose() does not say
+// which child it has waited for.
+constinit thread_local std::optional<std::uint64_t> signalling_task;
+
+std::uint64_t name_of(const Task* task) { return task != nullptr ? task->spec.name : 0; }
 
 struct ChildWatch {
   int control_fd = -1;
@@ -44,7 +54,7 @@ struct ChildWatch {
   void note_signal(pid_t process, int signal) {
     if (signal != SIGKILL && signal != SIGTERM) return;
     signalled.at(signals++ % signalled.size()) = process;
-    thread_has_signalled = true;
+    signalling_task = name_of(task_behind_thread());
   }
   [[nodiscard]] bool has_signalled(pid_t child) const {
     return child != 0 &&
@@ -56,6 +66,7 @@ ChildWatch* child_watch = nullptr;  // never destroyed, since exit handlers may 
 decltype(&kill) library_kill = nullptr;
 decltype(&killpg) library_killpg = nullptr;
 decltype(&system) library_system = nullptr;
+decltype(&popen) library_popen = nullptr;
 decltype(&pclose) library_pclose = nullptr;
 
 int noting_kill(pid_t process, int signal) noexcept {
@@ -69,9 +80,15 @@ int noting_killpg(pid_t group, int signal) noexcept {
 }
 
 int noting_system(const char* command) {
+  signalling_task.reset();
   const int status = library_system(command);
   if (command != nullptr) note_childs_end(0, status);
   return status;
+}
+
+FILE* noting_popen(const char* command, const char* mode) {
+  signalling_task.reset();
+  return library_popen(command, mode);
 }
 
 int noting_pclose(FILE* stream) {
@@ -80,24 +97,47 @@ int noting_pclose(FILE* stream) {
   return status;
 }
 
+pid_t noting_waitpid(pid_t child, int* status, int options) {
+  return wait_for(child, status, options, nullptr);
+}
+
+// Its killpg() calls kill().
+void watch_static_program() {
+  library_kill = [](pid_t process, int signal) noexcept {
+    return static_cast<int>(syscall(SYS_kill, process, signal));
+  };
+  overwrite_function(reinterpret_cast<void*>(kill), reinterpret_cast<void*>(noting_kill));
+  overwrite_function(reinterpret_cast<void*>(__waitpid), reinterpret_cast<void*>(noting_waitpid));
+}
+
+// It has no other attempt to make, and a kill that is not for memory may be the program's own habit.
+void fail_direct_run() {
+  constexpr std::string_view text =
+      "troth: a task's child process was killed, and the kernel has killed a process for lack of memory\n";
+  TEMP_FAILURE_RETRY(write(STDERR_FILENO, text.data(), text.size()));
+  die_of_machines_fault();
+}
+
 }  // namespace
 
 void watch_for_killed_children(int control_fd, std::vector<std::uint32_t> killing_kinds) {
   child_watch = new ChildWatch{control_fd, std::move(killing_kinds)};
+  if (is_wholly_static()) return watch_static_program();
   redirect_calls([](std::string_view name, void* function) -> void* {
     if (name == "kill") return in_place_of(library_kill, function, noting_kill);
     if (name == "killpg") return in_place_of(library_killpg, function, noting_killpg);
     if (name == "system") return in_place_of(library_system, function, noting_system);
+    if (name == "popen") return in_place_of(library_popen, function, noting_popen);
     return name == "pclose" ? in_place_of(library_pclose, function, noting_pclose) : nullptr;
   });
 }
 
 void note_childs_end(pid_t child, int status) {
   if (child_watch == nullptr) return;
-  const bool is_own_doing = std::exchange(thread_has_signalled, false) && child == 0;
+  const Task* const task = task_behind_thread();
+  const bool is_own_doing = std::exchange(signalling_task, {}) == name_of(task) && child == 0;
   if (status <= 0 || !(WIFSIGNALED(status) || WIFEXITED(status))) return;
   const int before = errno;
-  const Task* const task = task_behind_thread();
   // A shell adds 128 to the signal that ended its command.
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
   const bool for_memory = is_node_process() && child_watch->kills_for_memory() > child_watch->kills_at_start;
@@ -106,11 +146,15 @@ void note_childs_end(pid_t child, int status) {
   const bool was_killed = (signal == SIGKILL || signal == SIGTERM) && is_node_process() && !is_own_doing &&
                           !child_watch->has_signalled(child) &&
                           std::ranges::count(child_watch->killing_kinds, kind) == 0;
+  if (child_watch->control_fd < 0) {
+    if (was_killed && signal == SIGKILL && for_memory && task != nullptr) fail_direct_run();
+    return;
+  }
   if (!was_killed && !for_memory) return;
   std::array<char, 256> line{};
   const char* const end = fmt::format_to(
       line.data(), R"({{"type":"child_killed","kind":{},"task":"{:016x}","signal":{},"for_memory":{}}}{})",
-      kind, task != nullptr ? task->spec.name : 0, signal, for_memory, '\n');
+      kind, name_of(task), signal, for_memory, '\n');
   TEMP_FAILURE_RETRY(write(child_watch->control_fd, line.data(), end - line.data()));
   die_of_machines_fault();
 }

@@ -10,7 +10,7 @@
 
 namespace troth::runtime {
 
-// Requires: no node has been forked.
+// `control_fd` is negative in a direct run. Requires: no node has been forked.
 void watch_for_killed_children(int control_fd, std::vector<std::uint32_t> killing_kinds);
 
 // `status` is as waitpid() gives it, and `child` is 0 if it is not known. A signal handler may call it.

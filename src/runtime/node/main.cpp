@@ -218,11 +218,11 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   domain.budget.count_threads();
   const ProcessDomain process_domain(domain);
   report_crashes(launch.control_fd);
+  see_all_waits();
+  watch_for_killed_children(launch.control_fd, launch.killing_kinds);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
     leave_notice_to_keeper(processes.files.indivisible() >= 0);
-    see_all_waits();
-    watch_for_killed_children(launch.control_fd, launch.killing_kinds);
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));

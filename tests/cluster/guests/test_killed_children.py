@@ -22,7 +22,8 @@ class KilledChildrenTest(ClusterTest):
         self.troth("up", "--nodes", nodes, "--workers", 1)
         for way, number, then in (("system", signal.SIGKILL, ""), ("pclose", signal.SIGTERM, "; exit $?"),
                                   ("waitpid", signal.SIGTERM, ""), ("waitid", signal.SIGKILL, "; exit $?"),
-                                  ("wait", signal.SIGKILL, "")):
+                                  ("wait", signal.SIGKILL, ""), ("sweep-system", signal.SIGKILL, ""),
+                                  ("sweep-pclose", signal.SIGKILL, "")):
             with self.subTest(way):
                 (mark := self.scratch / way).touch()
                 tool = f"sh -c 'test -s {mark} && exit; echo $$ >{mark}; exec sleep 1000'"

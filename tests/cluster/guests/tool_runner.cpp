@@ -4,15 +4,20 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 #include <troth/troth.hpp>
 
 namespace {
 
+// As a task does that ends what its helper may have left behind. No group can have that number.
+void sweep_after_helper() { killpg(INT_MAX, SIGKILL); }
+
 // NOLINTBEGIN(cert-env33-c,concurrency-mt-unsafe)
 int status_of(const std::string& way, const std::string& command) {
-  if (way == "system") return std::system(command.c_str());
-  if (way == "pclose") return pclose(popen(command.c_str(), "r"));
+  if (way.starts_with("sweep")) sweep_after_helper();
+  if (way.ends_with("system")) return std::system(command.c_str());
+  if (way == "pclose" || way == "sweep-pclose") return pclose(popen(command.c_str(), "r"));
   if (way == "kill-pclose") {
     FILE* const tool = popen(("echo $$; " + command).c_str(), "r");
     std::array<char, 32> line{};
