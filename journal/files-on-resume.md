@@ -7,17 +7,26 @@ This one leaves that to the name. It only refuses, by a fact: this job opened th
 
 | Decision | Reason |
 |---|---|
-| Nodes append notes beside the checkpoints, and `run` compares | A list in each checkpoint would grow with the files. The notes are synced before each checkpoint and each emitted file. |
-| Only files older than the run count | A younger one may be a child's scratch file, and children are not seen |
+| Processes append notes beside the checkpoints, and `run` compares | A list in each checkpoint would grow with the files. The notes are synced before each checkpoint and each emitted file. |
+| The keeper preloads the watcher into every process | It then sees scripts, tools and libraries' constructors. It names no library and no version of a symbol, so that any program can load it. |
+| A host's processes share one file of notes, and one table of what is noted | A million runs of a tool would otherwise note and hash its files a million times |
+| In a wholly static program, the functions that only make a system call are overwritten with a jump | `fopen` calls them by names that no linker option reaches |
 | A file that the job writes, replaces or removes does not count | Logs and state files kept ordinary jobs from resuming |
-| Absence counts only for names such as `x.so` | Jobs wait for files to come, and ask whether their outputs exist |
-| A change during a run passes, if the job had a child or a descriptor that could write | Nothing shows who made it. At first any `O_RDWR` excused a file for good, which hid Fortran's and SQLite's, and a child's change was refused. |
-| Over 64 MiB, or 256 MiB in all, size and time stand for the bytes | Hashing 1,000 files for their headers took 25 s. The time of change cannot count, since `cp -p` moves it. |
+| A file that was made during the run may be missing later | It may be the scratch file of a tool that is not seen |
+| A missing file counts once it has bytes, unless the job made it or saw it come | Jobs wait for empty files and folders as a sign to go on, and ask whether their outputs exist |
+| A change during a run passes, if the job had a descriptor that could write | Nothing shows who made it. Each checkpoint looks at such files, and `run` notes every 2 s that it is alive. A lease beyond that excused an edit just after a kill. |
+| Over 64 MiB, or 256 MiB in all, `run` hashes a file in the background, up to 64 GiB | Hashing 1,000 files for their headers took 25 s at their opening. One with no hash must be untouched. |
 | No lock, no heap, and buffers from `mmap` | The earlier watcher crashed small stacks and signal handlers |
 
-The tests are in tests/launching/test_used_files.py. Only a job with `--resume` pays: about five system calls at each `open`, and each domain reads up to 256 MiB of its files once more.
+The tests are tests/launching/test_used_files.py and test_static.py. Only a job with `--resume` pays: about five system calls at each call that takes a path, a note for each distinct path, and one more reading of its files.
 
 ## What stays the user's word
 
-Files that another program opens for the job, all files of a wholly static program, those that a library closes before `main`, and a file that the job found missing. Only the kernel sees the first two.
-A seccomp listener stops setuid programs and lets signals interrupt `stat`, `ptrace` shuts out debuggers, and fanotify needs root. Each would harm correct jobs.
+| What | Why |
+|---|---|
+| Files of a tool that is static, setuid or not built on glibc, or that is started with `LD_PRELOAD` cleared; files that a raw system call opens | Only the kernel sees them. A seccomp listener stops setuid programs and lets signals interrupt `stat`, `ptrace` shuts out debuggers, and fanotify needs root. Each would harm correct jobs. |
+| Files of any tool, if the keeper's folder has a space or colon in its path | `LD_PRELOAD` has no way to quote |
+| An empty file or a folder that has come; a new file in a folder that the job has only listed | A job that waits for a sign makes the same calls as one whose answer depends on it. Python lists the folder that gets each allocation's Slurm log. |
+| An edit during a run, to a file that the job had opened for writing too | The job's own write leaves the same file |
+
+`LD_AUDIT` was weighed in place of `LD_PRELOAD`, and not built: it makes the loader fix the room for thread-local variables before it knows the program's libraries.

@@ -1,5 +1,5 @@
-// What the nodes of a job with --resume note about the files that they use, and that are older than their
-// run. The next run compares those files. See journal/files-on-resume.md.
+// What the processes of a job with --resume note about the files that they use. The next run compares those
+// files. See journal/files-on-resume.md.
 #pragma once
 
 #include <sys/stat.h>
@@ -8,12 +8,13 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <string_view>
 
 namespace troth::launch {
 
-// It names their folder, in which each domain appends to a file of its own.
+// It names their folder, in which each host appends to a file of its own. That has no extension.
 inline constexpr const char* file_notes_variable = "TROTH_FILE_NOTES";
 // A file in that folder, made as the run began.
 inline constexpr const char* start_of_run_file = "began";
@@ -22,14 +23,15 @@ inline constexpr const char* start_of_run_file = "began";
 struct FileNote {
   enum class Kind : std::uint32_t {
     read = 1,
-    changed,       // or removed, by the job itself
-    no_library,    // it looked for one there
-    listed,        // a folder
-    seen_library,  // in such a folder
-    checkpoint,    // one may now rest on the earlier notes
-    gap,           // a note could not be written
-    writable,      // it was read through a descriptor that can write too
-    had_child,     // which may have changed any file
+    changed,     // or removed, by the job itself
+    missing,     // it looked for one there
+    listed,      // a folder
+    seen,        // a library in such a folder, or a file that had been missing
+    checkpoint,  // one may now rest on the earlier notes
+    gap,         // a note could not be written
+    writable,    // it was read through a descriptor that can write too
+    read_young,  // it was made or changed during the run, so it may be a scratch file
+    hashed,      // later, since it was too large for that when it was read
   };
 
   Kind kind = Kind::read;
@@ -47,27 +49,48 @@ struct FileNote {
 }
 
 [[nodiscard]] constexpr bool has_name_of_library(std::string_view path) {
-  const std::string_view name = path.substr(path.rfind('/') + 1);
-  return name.ends_with(".so") || name.find(".so.") != std::string_view::npos;
+  path.remove_prefix(path.rfind('/') + 1);
+  return path.ends_with(".so") || path.find(".so.") != std::string_view::npos;
+}
+
+// Calls visit(note, path), and returns how many bytes it has used. The last note may be cut short.
+std::size_t each_file_note(std::string_view notes, const auto& visit) {
+  std::size_t at = 0;
+  for (FileNote note; notes.size() - at >= sizeof note; at += sizeof note + note.path_bytes) {
+    std::memcpy(&note, notes.data() + at, sizeof note);
+    if (notes.size() - at < sizeof note + note.path_bytes) break;
+    visit(note, notes.substr(at + sizeof note, note.path_bytes));
+  }
+  return at;
+}
+
+[[nodiscard]] inline bool is_untouched(const struct stat& file, const FileNote& since) {
+  return file.st_ino == since.inode && static_cast<std::uint64_t>(file.st_size) == since.bytes &&
+         nanoseconds_of(file.st_mtim) == since.modified_at &&
+         nanoseconds_of(file.st_ctim) == since.changed_at;
 }
 
 inline constexpr std::size_t hashing_step_bytes = 64 << 10;
 
-// It leaves the descriptor's place alone, and suits a signal handler.
+// 0 if a read fails or `goes_on` says no. It leaves the descriptor's place alone, and suits a signal handler.
+[[nodiscard]] std::uint64_t hash_of_file(int descriptor, off_t bytes,
+                                         std::span<char, hashing_step_bytes> room, const auto& goes_on) {
+  std::uint64_t hash = 1;
+  for (off_t at = 0; at < bytes; at += std::ssize(room)) {
+    const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor, room.data(), room.size(), at));
+    if (count < 0 || !goes_on()) return 0;
+    hash = XXH64(room.data(), static_cast<std::size_t>(count), hash);
+  }
+  return hash;
+}
+
 [[nodiscard]] inline FileNote note_of_reading(int descriptor, const struct stat& file,
                                               std::span<char, hashing_step_bytes> room, bool with_hash) {
   FileNote note{.inode = file.st_ino,
                 .bytes = static_cast<std::uint64_t>(file.st_size),
                 .modified_at = nanoseconds_of(file.st_mtim),
                 .changed_at = nanoseconds_of(file.st_ctim)};
-  if (!with_hash) return note;
-  std::uint64_t hash = 1;
-  for (off_t at = 0; at < file.st_size; at += std::ssize(room)) {
-    const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor, room.data(), room.size(), at));
-    if (count < 0) return note;
-    hash = XXH64(room.data(), static_cast<std::size_t>(count), hash);
-  }
-  note.hash = hash;
+  if (with_hash) note.hash = hash_of_file(descriptor, file.st_size, room, [] { return true; });
   return note;
 }
 

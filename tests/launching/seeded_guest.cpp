@@ -12,6 +12,13 @@ extern "C" int library_seed;  // in seed_library.cpp
 
 namespace {
 
+std::string first_word_of(const std::string& command) {
+  std::array<char, 16> word{};
+  FILE* const tool = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
+  const int words = std::fscanf(tool, "%15s", word.data());
+  return pclose(tool) == 0 && words == 1 ? word.data() : "";
+}
+
 std::string seed_in(void* library) {
   return std::to_string(*static_cast<int*>(dlsym(library, "library_seed")));
 }
@@ -50,9 +57,12 @@ std::string seed_from(const std::string& how, std::string word) {
   }
   if (how == "getenv") return std::getenv(word.c_str());  // NOLINT(concurrency-mt-unsafe)
   if (how == "tried" || how == "listed") return seed_in(dlopen(last_library_in(word, how).c_str(), RTLD_NOW));
+  if (how == "constructed") return static_cast<const char*>(dlsym(RTLD_DEFAULT, "constructed_seed"));
+  if (how == "optional" && !std::filesystem::exists(word)) return "1";
+  if (how == "tool") return first_word_of(word);
   if (how == "own") return rewrite(word);
   if (how == "writable") std::fstream(word) >> word;
-  if (how == "file") std::ifstream(word) >> word;
+  if (how == "file" || how == "optional") std::ifstream(word) >> word;
   return word;
 }
 

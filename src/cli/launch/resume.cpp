@@ -299,8 +299,10 @@ LastingCheckpoints::LastingCheckpoints(fs::path folder) : folder_(std::move(fold
 LastingCheckpoints::~LastingCheckpoints() {
   if (pulse_) {
     pulse_.reset();
-    note_life(folder_, {});
+    note_life(folder_);
   }
+  end_of_hashing_.request_stop();
+  hashing_.reset();
   try {
     if (ending_.empty()) {
       // Only the last to leave can tell that there is nothing to resume.
@@ -358,8 +360,8 @@ void LastingCheckpoints::adopt(Parcel& parcel) {
   }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
-  note_life(folder_, 2 * pulse_interval);
-  pulse_.emplace(pulse_interval, [this] { note_life(folder_, 2 * pulse_interval); });
+  pulse_.emplace(pulse_interval, [this] { note_life(folder_); });
+  hashing_.emplace(pulse_interval, hasher_of_large_files(folder_, end_of_hashing_.get_token()));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {

@@ -47,6 +47,8 @@ class LastingCheckpoints {
   keeper::Descriptor lock_;
   std::string ending_;
   std::optional<Repeater> pulse_;
+  std::stop_source end_of_hashing_;
+  std::optional<Repeater> hashing_;
 };
 
 }  // namespace troth::cli

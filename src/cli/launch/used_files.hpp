@@ -3,7 +3,9 @@
 // them.
 #pragma once
 
-#include "base/clock.hpp"
+#include <functional>
+#include <stop_token>
+
 #include "control/files.hpp"
 
 namespace troth::cli {
@@ -11,8 +13,11 @@ namespace troth::cli {
 // Returns the folder in which that run's nodes are to keep their notes.
 std::filesystem::path begin_file_notes(const std::filesystem::path& run);
 
-// The run's tasks may have been at work until now, and may go on for that long. It does not throw.
-void note_life(const std::filesystem::path& run, Duration more);
+// Each call hashes the files that the job has read since the last, and found too large. It does not throw.
+std::function<void()> hasher_of_large_files(const std::filesystem::path& run, const std::stop_token& stop);
+
+// The run's tasks may have been at work until now. It does not throw.
+void note_life(const std::filesystem::path& run);
 
 // Throws std::runtime_error, naming them, if any is not what that run's checkpoint may rest on.
 void require_same_files(const std::filesystem::path& run);

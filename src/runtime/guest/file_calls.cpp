@@ -9,17 +9,15 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
-#include <filesystem>
 #include <utility>
 
 #include "runtime/guest/file_notebook.hpp"
 #include "runtime/guest/imports.hpp"
-#include "runtime/guest/seeks.hpp"
 
 namespace troth::runtime {
 namespace {
 
-enum class Act : std::uint8_t { opens, opens_stream, asks, lists, matches, changes, renames };
+enum class Act : std::uint8_t { opens, opens_stream, asks, lists, matches, runs, changes, renames };
 
 struct Call {
   std::string_view name;
@@ -45,7 +43,13 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"opendir", Act::lists},
                                    Call{"scandir", Act::lists},
                                    Call{"glob", Act::matches},
+                                   Call{"execve", Act::runs},
+                                   Call{"execv", Act::runs},
                                    Call{"creat", Act::changes},
+                                   Call{"link", Act::changes, 1},
+                                   Call{"linkat", Act::changes, 3, true},
+                                   Call{"symlink", Act::changes, 1},
+                                   Call{"symlinkat", Act::changes, 2, true},
                                    Call{"truncate", Act::changes},
                                    Call{"remove", Act::changes},
                                    Call{"unlink", Act::changes},
@@ -71,8 +75,9 @@ using Function = Word(Word, Word, Word, Word, Word);
 struct Slot {
   Call call;
   Function* function = nullptr;
+  long system_call = 0;  // if there is no function
 };
-constinit std::array<Slot, 64> slots;
+constinit std::array<Slot, 96> slots;
 std::size_t used_slots = 0;
 
 [[gnu::noinline]] __attribute__((no_sanitize("undefined"))) Word make_call(const Slot& slot,
@@ -85,27 +90,36 @@ std::size_t used_slots = 0;
   const char* const path = text(call.path);
   const int folder = folder_of(call.path);
   const Word flags = call.act == Act::opens ? words[call.path + 1] : 0;
-  const bool changes = call.act >= Act::changes || (flags & (O_WRONLY | O_TRUNC | O_APPEND)) != 0 ||
+  const auto pass_on = [&] {
+    return slot.function != nullptr ? slot.function(words[0], words[1], words[2], words[3], words[4])
+                                    : static_cast<Word>(syscall(slot.system_call, words[0], words[1],
+                                                                words[2], words[3], words[4]));
+  };
+  if (path == nullptr || *path == 0) return pass_on();
+  const bool changes = call.act >= Act::changes || (flags & (O_WRONLY | O_TRUNC | O_APPEND | O_EXCL)) != 0 ||
                        (call.act == Act::opens_stream && *text(1) != 'r');
   int error = errno;
+  if (call.act == Act::runs) note_loaded_code(path);
   if (changes) note_coming_change(folder, path);
-  if (const std::size_t target = 2 * call.path + 1; call.act == Act::renames)
+  if (const std::size_t target = 2 * call.path + 1; call.act == Act::renames && words[target] != 0)
     note_coming_change(folder_of(target), text(target));
   errno = error;
-  const Word result = slot.function(words[0], words[1], words[2], words[3], words[4]);
-  if (changes || path == nullptr) return result;
+  const Word result = pass_on();
+  if (changes) return result;
 
   error = errno;
   auto* const stream = reinterpret_cast<std::FILE*>(result);
   const int number = call.act != Act::opens_stream ? static_cast<int>(result)
                      : stream != nullptr           ? fileno(stream)
                                                    : -1;
-  if (call.act >= Act::lists) {
+  if (call.act == Act::lists || call.act == Act::matches) {
     note_listing(path, call.act == Act::matches);
   } else if (number < 0) {
     if (error == ENOENT) note_absence(folder, path);
   } else if (call.act != Act::asks && (flags & O_PATH) == 0) {
     note_opened_for_reading(folder, path, number);
+  } else {
+    note_presence(folder, path);
   }
   errno = error;
   return result;
@@ -121,23 +135,21 @@ constexpr std::array<Function*, sizeof...(Indices)> ways_through(std::index_sequ
   return {through_slot<Indices>...};
 }
 
+void* replacement_for(std::string_view name, void* function, long system_call) {
+  const auto* const call = std::ranges::find(watched_calls, plain_name(name), &Call::name);
+  if (call == watched_calls.end() || used_slots == slots.size()) return nullptr;
+  slots[used_slots] = {*call, reinterpret_cast<Function*>(function), system_call};
+  return reinterpret_cast<void*>(ways_through(std::make_index_sequence<slots.size()>())[used_slots++]);
+}
+
 }  // namespace
 
 void watch_file_calls() {
-  if (!open_file_notebook()) return;
-  // Libraries' constructors have run already.
-  for (const int descriptor : open_descriptors()) {
-    std::error_code ignored;
-    if (descriptor > STDERR_FILENO && (fcntl(descriptor, F_GETFL) & (O_WRONLY | O_PATH)) == 0)
-      note_opened_for_reading(AT_FDCWD, std::filesystem::read_symlink(path_of(descriptor), ignored).c_str(),
-                              descriptor);
-  }
-  redirect_calls([](std::string_view name, void* function) -> void* {
-    const auto* const call = std::ranges::find(watched_calls, plain_name(name), &Call::name);
-    if (call == watched_calls.end()) return nullptr;
-    slots.at(used_slots) = {*call, reinterpret_cast<Function*>(function)};
-    return reinterpret_cast<void*>(ways_through(std::make_index_sequence<slots.size()>())[used_slots++]);
-  });
+  redirect_calls([](std::string_view name, void* function) { return replacement_for(name, function, 0); });
+}
+
+void watch_static_call(std::string_view name, void* function, long system_call) {
+  overwrite_function(function, replacement_for(name, nullptr, system_call));
 }
 
 }  // namespace troth::runtime

@@ -1,23 +1,26 @@
-// Writes a domain's notes on the files that it uses; see launch/file_notes.hpp.
+// Writes a process's notes on the files that it uses; see launch/file_notes.hpp.
 //
 // Programs open files in signal handlers, on small stacks and after fork(). So nothing here takes a lock, or
-// memory from the heap. Paths are given as to openat().
+// memory from the heap. It is part of preloaded/, so it calls nothing in the C++ library. Paths are given as
+// to openat().
 #pragma once
 
 namespace troth::runtime {
 
 // Once, before the others. Returns false if the job keeps no notes.
-[[nodiscard]] bool open_file_notebook();
+[[nodiscard]] bool open_file_notebook(char** environment);
+// The file that has this host's notes.
+[[nodiscard]] const char* file_of_notes();
 
 void note_opened_for_reading(int folder, const char* path, int descriptor);
 void note_listing(const char* path, bool is_pattern);
 void note_absence(int folder, const char* path);
-// Before the job writes, replaces or removes it.
+void note_presence(int folder, const char* path);
+// Before the job makes, writes, replaces or removes it.
 void note_coming_change(int folder, const char* path);
 
 // These may be called in any job. The last must be before each checkpoint.
-void note_loaded_library(const char* path);
-void note_children();
+void note_loaded_code(const char* path);
 void make_file_notes_last();
 
 }  // namespace troth::runtime

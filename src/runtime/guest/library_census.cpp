@@ -8,8 +8,8 @@
 #include <system_error>
 
 #include "base/socket_transfer.hpp"
-#include "runtime/guest/file_calls.hpp"
 #include "runtime/guest/file_notebook.hpp"
+#include "runtime/guest/file_watch.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/library_requests.hpp"
 #include "runtime/guest/notice.hpp"
@@ -18,7 +18,7 @@
 namespace troth::runtime {
 namespace {
 
-[[gnu::constructor(102)]] void watch_files() { watch_file_calls(); }
+[[gnu::constructor(102)]] void watch_files() { begin_file_watch(); }
 
 bool send_frame(int socket, Bytes bytes) {
   const std::size_t size = bytes.size();
@@ -65,12 +65,11 @@ void LibraryCensus::dismiss_nodes() const {
 }
 
 OpenedLibraries LibraryCensus::of_this_process() const {
-  note_children();
   OpenedLibraries libraries;
   for (const LibraryRequest& request : library_requests()) libraries.add(request);
   for (const auto& [path, build] : libraries_opened_since()) {
     libraries.add(path, build, machine_);
-    note_loaded_library(path.c_str());
+    note_loaded_code(path.c_str());
   }
   return libraries;
 }
@@ -94,7 +93,7 @@ OpenedLibraries LibraryCensus::take(bool keeper_has_notice) {
     ByteReader in{Bytes(reply)};
     libraries.merge(OpenedLibraries::decode(in));
   }
-  make_file_notes_last();
+  complete_file_notes();
   libraries.mark_namesakes();
   libraries.merge(inherited_);
   return libraries;

@@ -1,0 +1,39 @@
+"""A wholly static program's files and child processes are seen as any other's are."""
+
+import json
+import os
+import signal
+
+from harness import PATIENCE_SECONDS, eventually
+from test_resume import GUEST, AllocationTest
+
+
+class StaticTest(AllocationTest):
+    def test_a_resume_compares_its_files(self) -> None:
+        def give_or_remove(seed: str) -> None:
+            self.seed.unlink(missing_ok=True)
+            if seed != "1":
+                self.seed.write_text(seed)
+
+        start = f"exec {GUEST.parent}/static_seeded_guest {self.scratch}"
+        self.command = (self.script(f"{start} file {self.seed}"),)
+        self.assert_told_apart(self.seed.write_text, "seed has changed")
+        self.command = (self.script(f"{start} optional {self.seed}"),)
+        self.assert_told_apart(give_or_remove, "seed is new")
+
+    def test_a_task_runs_again_if_its_child_is_killed(self) -> None:
+        self.options = ()
+        for way in ("system", "pclose"):
+            (mark := self.scratch / way).touch()
+            tool = f"test -s {mark} && exit; echo $$ >{mark}; exec sleep 1000"
+            self.command = (GUEST.parent / "static_tool_runner", f"sweep-{way}", 1, tool)
+            job = self.allocate()
+            os.kill(int(eventually("the tool runs", mark.read_text)), signal.SIGKILL)
+            self.assertEqual(json.loads(job.communicate(timeout=PATIENCE_SECONDS)[0])["result"], "0")
+
+    def test_it_may_kill_its_own(self) -> None:
+        self.options = ()
+        self.command = (GUEST.parent / "static_tool_runner", "kill-pclose", 5, "exec sleep 1000")
+        report = json.loads(self.allocate().communicate(timeout=PATIENCE_SECONDS)[0])
+        self.assertEqual(report["result"], "5")
+        self.assertNotIn("child process was killed", json.dumps(report))
