@@ -19,18 +19,20 @@ struct ChildDeaths {
 
   std::vector<std::string> latest;
   std::vector<std::uint32_t> killing_kinds;  // as in a Launch
+  std::uint32_t in_a_row = 0;
 
   // Of a Verdict.
   static std::string subject(std::uint32_t kind, const std::string& task) {
     return std::string(mark) + std::to_string(kind) + ' ' + task;
   }
 
-  // Call it for each death of a node. `in_a_row` counts those since the last checkpoint. Returns true if
+  // Call it for each death of a node. `all_in_a_row` counts those since the last checkpoint. Returns true if
   // later attempts will outlive such a death.
-  [[nodiscard]] bool note(const std::string& subject, std::uint32_t in_a_row) {
+  [[nodiscard]] bool note(const std::string& subject, std::uint32_t all_in_a_row) {
     if (!subject.starts_with(mark)) return false;
     if (latest.size() == remembered) latest.erase(latest.begin());
     latest.push_back(subject);
+    in_a_row = std::min(in_a_row + 1, all_in_a_row);
     if (std::ranges::count(latest, subject) < proving_repeats && in_a_row < proving_deaths_in_a_row)
       return false;
     const auto kind = static_cast<std::uint32_t>(std::stoul(subject.substr(mark.size())));
@@ -39,6 +41,6 @@ struct ChildDeaths {
     return true;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChildDeaths, latest, killing_kinds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChildDeaths, latest, killing_kinds, in_a_row)
 
 }  // namespace troth::keeper

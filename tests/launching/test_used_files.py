@@ -36,7 +36,8 @@ class UsedFilesTest(AllocationTest):
         size = 65 << 20
         give("1")
         job = self.start()
-        eventually("it is hashed", lambda: [each for each in self.scratch.glob("saved/*/*/files/hashes-*") if not each.suffix])
+        eventually("it is hashed",
+                   lambda: [each for each in self.scratch.glob("saved/*/*/files/hashes-*") if not each.suffix])
         job.terminate()
         job.communicate(timeout=PATIENCE_SECONDS)
         self.release()
@@ -49,17 +50,19 @@ class UsedFilesTest(AllocationTest):
         self.assert_refused(str(self.seed), "changed")
 
     def test_a_file_that_a_tool_or_the_jobs_script_has_read(self) -> None:
-        for how, words in (("tool", "'cat data/seed'"), ("tool", "'setsid -w sed 1q <data/seed'"), ("word", "$(cat data/seed)")):
+        for how, words in (("tool", "'cat data/seed'"), ("tool", "'setsid -w sed 1q <data/seed'"),
+                           ("word", "$(cat data/seed)")):
             self.use(how, words)
             self.assert_told_apart(self.seed.write_text, f"{self.seed} has changed")
 
     def test_the_tool_itself(self) -> None:
         self.use("tool", "'data/seed && echo 1 || echo 2'")
-        self.assert_told_apart(lambda seed: shutil.copy("/bin/true" if seed == "1" else "/bin/false", self.seed), "seed has changed")
+        self.assert_told_apart(lambda seed: shutil.copy("/bin/true" if seed == "1" else "/bin/false", self.seed),
+                               "seed has changed")
 
     def test_a_file_that_a_librarys_constructor_has_read(self) -> None:
-        self.command = (self.script(
-            f"cd {self.scratch}; LD_PRELOAD=$LD_PRELOAD:{GUEST.parent}/libreading.so exec {GUEST} {self.scratch} constructed"),)
+        preload = f"LD_PRELOAD=$LD_PRELOAD:{GUEST.parent}/libreading.so"
+        self.command = (self.script(f"cd {self.scratch}; {preload} exec {GUEST} {self.scratch} constructed"),)
         self.assert_told_apart(self.seed.write_text, f"{self.seed} has changed")
 
     def test_a_program_that_is_started_with_nothing_preloaded(self) -> None:
@@ -69,8 +72,9 @@ class UsedFilesTest(AllocationTest):
     def test_a_file_that_was_missing(self) -> None:
         for how, words in (("optional", "data/seed"), ("tool", "'cat data/seed || echo 1'")):
             self.use(how, words)
-            self.assert_told_apart(lambda seed: self.seed.unlink(missing_ok=True) if seed == "1" else self.seed.write_text(seed),
-                                   f"{self.seed} is new")
+            self.assert_told_apart(
+                lambda seed: self.seed.unlink(missing_ok=True) if seed == "1" else self.seed.write_text(seed),
+                f"{self.seed} is new")
 
     def test_a_file_that_looks_like_code(self) -> None:
         self.use("tool", "'tail -c1 data/seed'")
