@@ -24,7 +24,7 @@ The tests are tests/launching/test_used_files.py and test_static.py. Only a job 
 
 | What | Why |
 |---|---|
-| Files of a tool that is static, setuid or not built on glibc, or that is started with `LD_PRELOAD` cleared; files that a raw system call opens | Only the kernel sees them. A seccomp listener stops setuid programs and lets signals interrupt `stat`, `ptrace` shuts out debuggers, and fanotify needs root. Each would harm correct jobs. |
+| Files of a tool that is static, setuid, under ThreadSanitizer or not built on glibc, or that is started with `LD_PRELOAD` cleared; files that a raw system call opens | Only the kernel sees them. A seccomp listener stops setuid programs and lets signals interrupt `stat`, `ptrace` shuts out debuggers, and fanotify needs root. Each would harm correct jobs. |
 | Files of any tool, if the keeper's folder has a space or colon in its path | `LD_PRELOAD` has no way to quote |
 | An empty file or a folder that has come; a new file in a folder that the job has only listed | A job that waits for a sign makes the same calls as one whose answer depends on it. Python lists the folder that gets each allocation's Slurm log. |
 | An edit during a run, to a file that the job had opened for writing too | The job's own write leaves the same file |

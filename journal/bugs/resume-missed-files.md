@@ -8,4 +8,5 @@
 - **Test.** tests/launching/test_used_files.py and test_static.py.
 - **Cost.** Each process of such a job loads one more library. A resume is refused needlessly if the job first wrote a file that it had read, through the same descriptor, after its last checkpoint and within 2 s of a SIGKILL.
   So it is if a large file is copied anew before `run` has hashed it.
-- **What failed.** The library first needed one symbol of libstdc++, for `substr`, which a shell lacks.
+- **What failed.** The library first needed one symbol of libstdc++, for `substr`, which a shell lacks. It crashed a tool that had Clang's ThreadSanitizer.
+  A short run ended before its large file was hashed, so `run` now takes up to 2 s for that as it leaves.

@@ -300,9 +300,11 @@ LastingCheckpoints::~LastingCheckpoints() {
   if (pulse_) {
     pulse_.reset();
     note_life(folder_);
+    if (!ending_.empty()) end_of_hashing_.request_stop();
+    const Repeater limit(pulse_interval, [this] { end_of_hashing_.request_stop(); });
+    hashing_.reset();
+    if (ending_.empty()) hash_large_files_();
   }
-  end_of_hashing_.request_stop();
-  hashing_.reset();
   try {
     if (ending_.empty()) {
       // Only the last to leave can tell that there is nothing to resume.
@@ -360,8 +362,9 @@ void LastingCheckpoints::adopt(Parcel& parcel) {
   }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
+  hash_large_files_ = hasher_of_large_files(folder_, end_of_hashing_.get_token());
   pulse_.emplace(pulse_interval, [this] { note_life(folder_); });
-  hashing_.emplace(pulse_interval, hasher_of_large_files(folder_, end_of_hashing_.get_token()));
+  hashing_.emplace(pulse_interval, std::ref(hash_large_files_));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {

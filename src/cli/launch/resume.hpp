@@ -48,6 +48,7 @@ class LastingCheckpoints {
   std::string ending_;
   std::optional<Repeater> pulse_;
   std::stop_source end_of_hashing_;
+  std::function<void()> hash_large_files_;
   std::optional<Repeater> hashing_;
 };
 

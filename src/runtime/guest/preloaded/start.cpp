@@ -12,6 +12,7 @@
 extern "C" {
 
 [[gnu::weak, gnu::visibility("default")]] const char* gnu_get_libc_version();
+[[gnu::weak, gnu::visibility("default")]] void start_thread_sanitizer() asm("__tsan_init");
 
 // See file_watch.cpp.
 [[gnu::visibility("default")]] bool troth_watches_files = false;
@@ -39,6 +40,7 @@ int note_library(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) 
 
 // Only the GNU C library passes these arguments.
 [[gnu::constructor]] void begin_watch(int /*count*/, char** /*arguments*/, char** environment) {
+  if (start_thread_sanitizer != nullptr) return;  // it crashes at any call that comes this early
   const int before = errno;
   if (gnu_get_libc_version != nullptr && open_file_notebook(environment)) {
     note_loaded_code(reinterpret_cast<const char*>(getauxval(AT_EXECFN)));
