@@ -45,6 +45,7 @@ class UsedFilesTest(AllocationTest):
         self.assert_refused("seed has changed")
         give("1")  # as `cp -p` does
         self.assertEqual(self.finish(), ("1", True))
+        self.use("early", self.seed)
         self.preempt(signal.SIGKILL)  # most likely before it is hashed
         give("2")
         self.assert_refused(str(self.seed), "changed")
@@ -95,7 +96,7 @@ class UsedFilesTest(AllocationTest):
         self.assertEqual(self.finish(), ("1", True))
 
     def test_an_edit_just_after_a_kill_is_not_the_jobs_own(self) -> None:
-        self.use("writable", self.seed)
+        self.use("word", "$(cat <>data/seed)")
         self.seed.write_text("1")
         self.preempt(signal.SIGKILL)
         self.seed.write_text("2")
