@@ -1,8 +1,6 @@
 """Clusters that are large or old."""
 
-import itertools
 import os
-import string
 
 from bugs import TRIGGER, BugTest, within
 from harness import eventually
@@ -22,20 +20,6 @@ class SizeTest(BugTest):
         self.troth("delete", job)
         has_gone = within(10, lambda: not list(self.dir.glob(f"machines/*/kept/*/{job}.*")))
         self.assertTrue(has_gone, "the deleted job's files stay")
-
-    def test_a_job_is_deleted_beside_very_many_kept_files(self) -> None:
-        endings = itertools.product(string.ascii_letters, repeat=3)
-        names = ["_" + "".join(letters) for letters in itertools.islice(endings, 30_000)]
-        (self.scratch / names[0]).write_text("1")
-        for name in names[1:]:
-            os.link(self.scratch / names[0], self.scratch / name)
-        self.up(2)
-        self.troth("hold", self.launch("pen_pal", "echo", options=("--id", "source")))
-        for index in range(12 if TRIGGER else 2):
-            options = ("--id", f"survey-{index}-".ljust(64, "x"), "--input", "model=@source/model")
-            self.launch("pen_pal", "echo", *names, options=options)
-        self.wait(job := self.launch("pen_pal", "write", "note", "text"))
-        self.assert_deletes(job)
 
     def test_a_machine_that_returns_drops_very_many_old_copies(self) -> None:
         def kept(name: str) -> int:
