@@ -96,6 +96,12 @@ void BlobReplicator::list_need(Account& account, Need need) {
   std::ranges::copy(own.empty() ? charge_.hints : own, std::back_inserter(need.holders));
   for (const auto& [name, condition] : conditions_) need.holders.push_back(name);
   need.holders.insert(need.holders.end(), relieved_.begin(), relieved_.end());
+  // A catalog that has gone back names the holders of its time, which is found out only by asking them.
+  if (judged_version_ == 0 && !own.empty() && !account.are_dead()) {
+    std::ranges::copy_if(account.machines(), std::back_inserter(need.holders), [&](const std::string& name) {
+      return roster.is_up(name) && roster.find(name)->report.keeps_files;
+    });
+  }
   // The next try asks those that leave.
   if (charge_.recorded && out_of_reach() && judged_version_ != roster.version() && !account.are_dead())
     std::ranges::copy(account.machines(), std::back_inserter(need.holders));
