@@ -4,5 +4,5 @@
 - **Showed as** a retired machine with the only copy of a result.
 - **Cause.** A catalog that has gone back names the holders of its time. A new coordinator checks eight jobs at a time, and until a job's turn its row concerned only those holders.
 - **Fix.** Until they have been asked, the row concerns every leaving machine that keeps files.
-- **Test.** tests/cluster/account/test_old_records.py.
+- **Test.** The first of tests/cluster/account/test_old_records.py.
 - **Cost.** After a change of coordinator, such a machine waits for one round of checks of all jobs.

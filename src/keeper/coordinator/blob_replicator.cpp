@@ -129,10 +129,10 @@ bool BlobReplicator::is_copying() const {
   return busy() && (problem_.empty() || now() > try_->began + max_candidates * call_timeout);
 }
 
+// A try takes only the first few as sources.
 void BlobReplicator::hint(const std::string& machine) {
-  if (std::ranges::count(charge_.hints, machine) > 0) return;
+  if (std::erase(charge_.hints, machine) == 0) retry_at_ = {};
   charge_.hints.insert(charge_.hints.begin(), machine);
-  retry_at_ = {};
 }
 
 bool BlobReplicator::absorb(const BlobReplicator& other) {
@@ -164,8 +164,8 @@ void BlobReplicator::unmark() {
 
 void BlobReplicator::doubt(Names hints) {
   complete_ = false;
-  conditions_.clear();
   charge_.hints = std::move(hints);
+  for (const auto& [name, condition] : std::exchange(conditions_, {})) hint(name);
   retry_at_ = {};
 }
 
@@ -262,9 +262,9 @@ void BlobReplicator::advance() {
   Names having;
   Names sources;
   for (const std::string& name : known) {
-    if (!leadership_.roster.is_up(name) || std::ranges::count(having, name) > 0 ||
-        having.size() == max_candidates)
-      continue;
+    // A search finds a copy on a leaving machine only if that is a source.
+    const bool has_room = having.size() < max_candidates || (out_of_reach() && is_leaving(name));
+    if (!has_room || !leadership_.roster.is_up(name) || std::ranges::count(having, name) > 0) continue;
     having.push_back(name);
     sources.push_back(leadership_.roster.find(name)->report.member.address);
   }

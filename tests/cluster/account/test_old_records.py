@@ -2,8 +2,9 @@
 
 import os
 import pathlib
+import shutil
 
-from harness import eventually
+from harness import PATIENCE_SECONDS, eventually
 from lives.test_set_aside import SetAsideCase
 
 REPAIRS_AT_ONCE = 8
@@ -41,3 +42,19 @@ class OldRecordTest(SetAsideCase):
         self.troth("up")
         self.troth("retire", "m2")
         self.assertEqual(self.troth("result", jobs[-1]), jobs[-1] + "\n")
+
+    def test_a_holder_that_a_search_has_found_is_a_source_however_many_others_are_hinted_at(self) -> None:
+        self.up(12)
+        job = self.submit_held(options=("--no-checkpoints",))
+        recorded = {copy["machine"] for copy in eventually("it is listed", lambda: self.job(job)["input_copies"])}
+        self.troth("down")
+        # An attempt that finds no inputs makes hints of all its machines, in their order.
+        holder = next(name for name in ("m11", "m10", "m9") if name not in recorded)
+        (target := self.folder(holder) / "kept/node0").mkdir(exist_ok=True)
+        for file in self.kept(job):
+            file.rename(target / file.name)
+        for cache in self.dir.glob("machines/*/cache"):
+            shutil.rmtree(cache)
+        self.release()
+        self.troth("up")
+        self.troth("wait", "--timeout", PATIENCE_SECONDS, job)
