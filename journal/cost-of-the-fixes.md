@@ -49,3 +49,16 @@ A model testing the runtime measured these on four busy cores.
 | `fork` beside an input of 256 MB, with several nodes on a machine | 10 to 20 times |
 | Tiny nested droppable tasks, on several machines | About 3 times |
 | Tiny tasks that pass one buffer on, with several nodes on a machine | About twice |
+
+## With a watcher of files in every process
+
+Commit 0f3851fe was timed in the same way, with seed 77123. Each H-LU gave the checker's digest, and `troth-bem` one digest.
+
+| | 180993d5 | 0f3851fe |
+|---|---|---|
+| `troth-hlu --profile medium` on one machine, s | 25.4, 24.4, 24.3 | 24.6, 24.3, 24.3 |
+| On eight stand-ins | 33.1, 30.8, 30.4 | 30.8, 30.4, 30.8 |
+| On one, with `--resume` | 24.6, 24.3, 24.3 | 24.6, 24.4, 24.5 |
+| `troth-bem --seafloor 50000`, s | 0.49, 0.46, 0.45 | 0.46, 0.47, 0.47 |
+
+The H-LU opens no files, so this does not show what the watcher costs a job that opens many.
