@@ -40,6 +40,7 @@ It misses stems that change (`föðmum`, `sázích`), very short or borrowed nam
 The title that is newly a question is `Z filter strength high`, over positive numbers with no header.
 
 **Wrong guesses.** With no guard but the language, 10 of the 75 titles were refused, for `peu`, `pie`, `fit`, `Tolerance 0.01` and `X Y Z intensity`.
+A later tester, after the table was made, found `Brazil` and `piedra` taken for `braza` and `pied`, so languages without cases now give no stems. It also found `Eje Z hacia abajo` taken for a label such as `Site X`.
 
 **Tests.** `statements_test.cpp`, with the lines that get the right verdict in `remarks/`. Messages now quote UTF-8, where they had question marks.
 

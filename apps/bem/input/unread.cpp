@@ -22,10 +22,6 @@ bool is_unread(const Token& token) {
   return token.word.size() > 2 && (is_unknown(token) || is_foreign_quantity(token.word));
 }
 
-bool is_ascii(const std::string& word) {
-  return std::ranges::all_of(word, [](unsigned char byte) { return byte < 0x80; });
-}
-
 bool is_english(const std::vector<Token>& tokens) {
   const auto is_known = [](const Token& token) {
     return token.word.size() > 2 && !token.is_number() && !is_unread(token);
@@ -67,6 +63,15 @@ bool ends_in_a_factor(std::string_view text) {
   return std::regex_search(std::string(text.substr(0, longest_remark)), pattern);
 }
 
+// As in "Site X wreck inspection", "BATIMETRÍA Y TOPOGRAFÍA" and "Coordenadas X e Y".
+bool is_only_a_letter(const std::vector<Token>& tokens, std::size_t at) {
+  if (at == 0) return false;
+  const Token& before = tokens[at - 1];
+  return starts_as("site area área Área lin bloc zon sect profil station transect", before.word) ||
+         (tokens[at].word == "y" && ((before.is_in_capitals() && !has_any(tokens, " x ")) ||
+                                     (at > 1 && tokens[at - 2].word == "x" && before.word.size() <= 3)));
+}
+
 // The axes that a sentence says something of. Settings such as "X spacing: 10" and "Z unit: m" are none.
 std::string axes_spoken_of(const std::vector<Token>& tokens) {
   const auto is_axis = [](const Token& token) { return is_among(" x y z ", token.word); };
@@ -85,9 +90,9 @@ std::string axes_spoken_of(const std::vector<Token>& tokens) {
     const auto is_no_metre = [](const Token& token) {
       return is_unread(token) && !names_length(token.word, true);
     };
-    // As in "Site X wreck inspection".
-    const bool is_a_label = axis != tokens.begin() && axis[-1].is_a_name() && is_ascii(axis[-1].word);
-    if (!is_a_label && said.size() >= 2 && std::ranges::any_of(said, is_no_metre)) axes += axis->word;
+    if (!is_only_a_letter(tokens, axis - tokens.begin()) && said.size() >= 2 &&
+        std::ranges::any_of(said, is_no_metre))
+      axes += axis->word;
   }
   return axes;
 }

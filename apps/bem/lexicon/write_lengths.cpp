@@ -69,8 +69,18 @@ void add_forms(UResourceBundle* names, std::set<Text>& forms) {
   if (!form.empty() && form.find_first_of(around) == Text::npos) forms.insert(form);
 }
 
-std::set<Text> forms_of(std::initializer_list<const char*> units) {
-  std::set<Text> forms;
+// These give a noun no ending but the plural's, which the data have.
+bool has_no_cases(const std::string& locale) {
+  constexpr std::string_view languages = " ast ca ceb en es fil fr gl ia id it kea ms pt rm sc ";
+  return languages.find(' ' + locale.substr(0, locale.find('_')) + ' ') != std::string_view::npos;
+}
+
+struct Forms {
+  std::set<Text> fixed, inflected;
+};
+
+Forms forms_of(std::initializer_list<const char*> units) {
+  Forms forms;
   for (std::int32_t locale = 0; locale < uloc_countAvailable(); ++locale) {
     for (const char* unit : units) {
       // Newer data leave out a name that equals the short one.
@@ -79,23 +89,34 @@ std::set<Text> forms_of(std::initializer_list<const char*> units) {
         Bundle names(ures_open("ICUDATA-unit", uloc_getAvailable(locale), &error));
         for (const char* key : {width, "length", unit})
           names.reset(ures_getByKey(names.get(), key, nullptr, &error));
-        if (U_SUCCESS(error) != 0) add_forms(names.get(), forms);
+        if (U_SUCCESS(error) != 0)
+          add_forms(names.get(), has_no_cases(uloc_getAvailable(locale)) ? forms.fixed : forms.inflected);
       }
     }
   }
-  if (forms.empty()) throw std::runtime_error("this ICU has no names of units");
+  if (forms.fixed.empty()) throw std::runtime_error("this ICU has no names of units");
   return forms;
 }
 
 struct Table {
   std::set<std::string> rows;
 
+  void add(const Forms& forms, bool is_metre, std::size_t shortest) {
+    for (const Text& form : forms.fixed) add(form, is_metre, shortest, false);
+    for (const Text& form : forms.inflected) add(form, is_metre, shortest, true);
+  }
+
   // A short word is some other word too, in one language or another. So is a short stem.
-  void add(const Text& form, bool is_metre, std::size_t shortest) {
+  void add(const Text& form, bool is_metre, std::size_t shortest, bool inflects) {
     UErrorCode error = U_ZERO_ERROR;
     const UScriptCode script = uscript_getScript(form[0], &error);
+    // Three letters are the root of many words there, so only the article and "in" may come first.
+    if (script == USCRIPT_ARABIC && form.size() == shortest) {
+      for (const char16_t* first : {u"", u"ال", u"بال"}) add_row(first + form, "whole", is_metre);
+      return;
+    }
     if (uscript_isCased(script) == 0) {
-      if (form.size() >= (script == USCRIPT_HAN || script == USCRIPT_HANGUL ? 2 : 3))
+      if (form.size() >= (script == USCRIPT_HAN || script == USCRIPT_HANGUL ? 2 : shortest))
         add_row(form, "anywhere", is_metre);
       return;
     }
@@ -103,7 +124,7 @@ struct Table {
       const Text word = transformed(form, rules);
       if (word.size() >= shortest) add_row(word, "whole", is_metre);
       for (const Text& stem : {word, word.substr(0, word.size() - 1)}) {
-        if (stem.size() >= shortest && encoded(stem, "UTF-8").size() > shortest)
+        if (inflects && stem.size() >= shortest && encoded(stem, "UTF-8").size() > shortest)
           add_row(stem, "stem", is_metre);
       }
     }
@@ -123,11 +144,10 @@ struct Table {
 
 int main(int /*argc*/, char** argv) try {
   Table table;
-  for (const Text& form : forms_of({"meter"})) table.add(form, true, 3);
-  for (const Text& form : forms_of({"foot", "fathom", "kilometer", "decimeter", "centimeter", "millimeter"}))
-    table.add(form, false, 3);
+  table.add(forms_of({"meter"}), true, 3);
+  table.add(forms_of({"foot", "fathom", "kilometer", "decimeter", "centimeter", "millimeter"}), false, 3);
   // No sea is charted in these, so their short names more likely mean something else.
-  for (const Text& form : forms_of({"yard", "inch", "mile", "nautical-mile"})) table.add(form, false, 5);
+  table.add(forms_of({"yard", "inch", "mile", "nautical-mile"}), false, 5);
   std::ofstream out(argv[1]);
   out.exceptions(std::ios::failbit | std::ios::badbit);
   out << "#include \"bem/lexicon/lengths.hpp\"\nnamespace bem {\nconstexpr LengthWord words[] = {\n";
