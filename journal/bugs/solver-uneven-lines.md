@@ -10,8 +10,10 @@ It had been put down to the floor for rounding in the [error's estimate](solver-
 **Fix.** Once all else has failed, `evened.hpp` scales the columns and then the rows by powers of two, and factors that. The scaled solution's error counts as if it all lay on the faintest column.
 So a load is refused only if its own last digits would move the solution by about the tolerance.
 
+**Wrong guess.** That one order serves. With a kernel of short range, a huge row sets the scale of only the columns near it, and a later tester found that still refused. So the rows go first in a second try.
+
 **What was not done.** Evening every matrix first would change the bits of solves that are right today, and the fingerprints of saved factors.
 
 **Test.** `test_rows_and_columns_of_any_size_are_evened` in `declared_test.py`.
 
-**Cost.** Each such solve factors several times. A matrix that is truly singular is read twice more before its error.
+**Cost.** Each such solve factors several times. A matrix that is truly singular is read four more times before its error.

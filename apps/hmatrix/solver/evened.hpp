@@ -1,8 +1,10 @@
 // Solves with a matrix whose rows or columns differ too much in size to be factored as they are.
 //
-// Each column and then each row is multiplied by a power of two, so that its largest entry is near 1. That
+// Each column and each row is multiplied by a power of two, so that its largest entry is near 1. That
 // gives B = R A C, and x = C y where B y = R b. Refinement measures the error of y. All of it may lie where C
 // is largest, so it counts for x as if it did.
+//
+// The order matters for a kernel of short range: with the columns first, a huge row shrinks those near it.
 #pragma once
 
 #include "hmatrix/solver/factorization.hpp"
@@ -16,10 +18,11 @@ class Evened {
 
   // A task. `failed` is what the matrix gave as it is, which stands if evening would change little.
   static troth::future<Refined<T>> start(troth::team team, const Factorization<Op>& lu, Sense sense,
-                                         double tolerance, const Vectors<T>& b, const Refined<T>& failed) {
+                                         double tolerance, const Vectors<T>& b, bool rows_first,
+                                         const Refined<T>& failed) {
     if (failed.quality.meets(tolerance)) return troth::ready(failed);
     return troth::spawn<factor_again>(Work{sense, tolerance, b}, lu, b.front(), failed,
-                                      troth::spawn<even_out>({.team = team}, lu.matrix));
+                                      troth::spawn<even_out>({.team = team}, lu.matrix, rows_first));
   }
 
  private:
@@ -47,9 +50,10 @@ class Evened {
     }
   };
 
-  static troth::future<Op> even_out(const Hierarchy<Op>& matrix) {
+  static troth::future<Op> even_out(const Hierarchy<Op>& matrix, bool rows_first) {
     troth::future<Op> op = matrix.op;
-    for (const Direction lines : {Direction::down, Direction::across}) {
+    for (const bool rows : {rows_first, !rows_first}) {
+      const Direction lines = rows ? Direction::across : Direction::down;
       op = troth::spawn<with_scales>(
           op, lines, matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
             return troth::spawn<find_scales>(hints, op,
@@ -91,7 +95,7 @@ class Evened {
                                                 const Op& op) {
     const auto rows = std::ranges::minmax(op.row_scales.span());
     const auto columns = std::ranges::minmax(op.column_scales.span());
-    if (rows.max * std::max(columns.max, 1.0) > most_magnified ||
+    if (std::max(rows.max, 1.0) * std::max(columns.max, 1.0) > most_magnified ||
         std::max(rows.max / rows.min, columns.max / columns.min) < least_spread)
       return troth::ready(failed);
     lu.matrix.op = troth::ready(op);

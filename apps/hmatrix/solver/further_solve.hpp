@@ -26,8 +26,11 @@ class FurtherSolve {
     if (quick.quality.meets(proved.tolerance)) return troth::ready(quick);
     auto refined =
         troth::spawn<refined_of>(solve_by_entries(proved.team, proved.lu, sense, proved.tolerance, b));
-    if constexpr (requires { &Op::column_scales; })
-      refined = troth::spawn<Evened<Op>::start>(proved.team, proved.lu, sense, proved.tolerance, b, refined);
+    if constexpr (requires { &Op::column_scales; }) {
+      for (const bool rows_first : {false, true})
+        refined = troth::spawn<Evened<Op>::start>(proved.team, proved.lu, sense, proved.tolerance, b,
+                                                  rows_first, refined);
+    }
     return refined;
   }
 

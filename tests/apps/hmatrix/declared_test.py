@@ -140,6 +140,14 @@ class Small(TableCase):
                                         *["adjoint"] * adjoint)
                 self.assert_solved(done, np.linalg.solve(even, load) / columns, tolerance)
 
+    def test_so_is_a_huge_row_or_column_of_a_kernel_of_short_range(self) -> None:
+        points = square(np.random.default_rng(0), 600)
+        even = np.maximum(1 - distances(points) / 0.3, 0) ** 2 + np.eye(600)
+        huge, load = np.where(np.arange(600) == 7, 1e20, 1), np.sin(9 * points[:, 0])
+        for rows, columns in ((huge, np.ones(600)), (np.ones(600), huge)):
+            done = self.run_program(points, rows[:, None] * even * columns, rows * load, 1e-4, 64, 1024)
+            self.assert_solved(done, np.linalg.solve(even, load) / columns, 1e-4)
+
     def test_an_unknown_that_the_loads_last_digit_decides_is_refused(self) -> None:
         points = square(np.random.default_rng(1), 600)
         matrix = 1 / (0.01 + distances(points)) * np.r_[1e-30, np.ones(599)]
