@@ -67,6 +67,38 @@ class OnePastTest(ResumingCase):
         self.stop_after("x", run, signal.SIGKILL)
         self.assertEqual(json.loads(self.finish(*steps).stdout)["result"], "BB")
 
+    def test_a_checkpoint_is_not_given_the_files_of_other_processors(self) -> None:
+        self.environment |= {"TROTH_KEEPER_ENV": "GLIBC_TUNABLES,BITS", "BITS": "fused",
+                             "TROTH_CHECKPOINT_MS": "1000000"}
+        steps = ("word", "x=$BITS", "go")
+        run, job = self.begin(*steps)
+        eventually("it waits for its message", lambda: "message" in "{note}{waiting}".format(**self.job(job)))
+        run.terminate()
+        self.end_of(run)
+        self.environment |= {"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4", "BITS": "plain"}
+        run, job = self.begin(*steps)
+        self.tell(job, "word", "kept")
+        self.stop_after("x", run, signal.SIGKILL)
+        self.environment |= {"GLIBC_TUNABLES": "", "BITS": "fused"}
+        run, job = self.begin(*steps)
+        self.await_text("x", "fused", run)
+        self.tell_last(job, "go")
+        self.assertEqual(self.end_of(run).returncode, 0)
+
+    def test_a_file_that_an_older_run_lacks_does_not_condemn_a_later_checkpoint(self) -> None:
+        steps = ("x=", "word", "y=", "go")
+        run, job = self.begin(*steps)
+        self.tell(job, "word", "A")
+        self.stop_after("y", run)
+        for lost in ("sent/word", "emitted/x", "emitted/y"):
+            next(self.scratch.glob(f"saved/*/*/{lost}")).unlink()
+        shutil.rmtree(self.out)
+        self.stop_after("x", self.begin(*steps)[0])
+        run, job = self.begin(*steps)
+        self.tell(job, "word", "A")
+        self.tell_last(job, "go")
+        self.assertIn("resuming from", self.end_of(run).stderr)
+
     def test_no_message_overtakes_the_inherited_ones(self) -> None:
         steps = ("word", "x=", "go")
         run, job = self.begin(*steps)

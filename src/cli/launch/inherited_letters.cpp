@@ -88,7 +88,7 @@ bool letters_agree(const fs::path& one, const fs::path& other) {
   return true;
 }
 
-bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) {
+std::vector<fs::path> inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) {
   std::vector<fs::path> whole = earlier;
   for (const bool is_emitted : {false, true}) {
     for (const fs::path& run : inherit_kind(earlier, own, is_emitted)) std::erase(whole, run);
@@ -96,7 +96,7 @@ bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own) 
   std::string forebears;
   for (const fs::path& run : whole) forebears += run.filename().string() + '\n';
   replace_whole_file(own / forebears_file, forebears);
-  return whole == earlier;
+  return whole;
 }
 
 std::vector<LetterBatch> letters_of(const fs::path& run) {

@@ -11,9 +11,10 @@ namespace troth::cli {
 // Whether no name has a sound envelope in each, with other bytes.
 [[nodiscard]] bool letters_agree(const fs::path& one, const fs::path& other);
 
-// Gives `own` a sound envelope for each letter of the `earlier` runs. Returns false if one has none
-// that is known to have the same bytes.
-[[nodiscard]] bool inherit_letters(const std::vector<fs::path>& earlier, const fs::path& own);
+// Gives `own` a sound envelope for each letter of the `earlier` runs. Returns the runs whose checkpoints can
+// be used: those whose letters it now has, with the bytes that they knew.
+[[nodiscard]] std::vector<fs::path> inherit_letters(const std::vector<fs::path>& earlier,
+                                                    const fs::path& own);
 
 // In their order.
 [[nodiscard]] std::vector<LetterBatch> letters_of(const fs::path& run);

@@ -68,10 +68,11 @@ std::vector<fs::path> stores_in(const fs::path& run) {
 }
 
 // Each keeper notes a commit before it deletes older parts, so one that any of them noted last is whole.
-std::optional<Found> newest_checkpoint(const std::vector<Holding>& holdings) {
+std::optional<Found> newest_checkpoint(const std::vector<Holding>& holdings, const std::string& identity) {
   std::map<keeper::Checkpoint, Resumption, std::greater<>> committed;
   for (const Holding& each : holdings) {
-    if (const auto noted = CheckpointStore(each.store).committed(each.job))
+    if (const auto noted = CheckpointStore(each.store).committed(each.job);
+        noted && noted->identity == identity)
       committed[noted->checkpoint] = *noted;
   }
   for (const auto& [checkpoint, resumption] : committed) {
@@ -177,12 +178,14 @@ void remove_run(const fs::path& run, keeper::Descriptor& lock) {
   keeper::discard(run);
 }
 
-// Of the nodes that made its emitted files or its checkpoint, or "".
+// Of the nodes that made its emitted files or else its checkpoint, or "". A run that began afresh may still
+// hold a checkpoint of other nodes.
 std::string identity_of(const fs::path& run, const std::string& job) {
+  if (const auto emitters = keeper::read_if_present(keeper::emitters_file(run))) return *emitters;
   for (const fs::path& store : stores_in(run)) {
     if (const auto noted = CheckpointStore(store).committed(job)) return noted->identity;
   }
-  return keeper::read_if_present(keeper::emitters_file(run)).value_or("");
+  return "";
 }
 
 // Runs whose work can go into one result.
@@ -225,7 +228,6 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   std::vector<Holding> holdings;
   bool has_emitted = false;
   for (const fs::path& run : earlier) {
-    for (const fs::path& store : stores_in(run)) holdings.push_back({store, abandoned.at(run).job});
     if (!has_work(run)) continue;
     require_same_files(run);
     inherit_file_notes(run, own);
@@ -234,8 +236,10 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   if (has_emitted) replace_whole_file(keeper::emitters_file(own), identity);
   // The letters come first, so that a run with any part has them all. Only from the root can a lost one be
   // emitted again, or be sent with other bytes.
-  const std::optional<Found> found =
-      inherit_letters(earlier, own) ? newest_checkpoint(holdings) : std::nullopt;
+  for (const fs::path& run : inherit_letters(earlier, own)) {
+    for (const fs::path& store : stores_in(run)) holdings.push_back({store, abandoned.at(run).job});
+  }
+  const std::optional<Found> found = newest_checkpoint(holdings, identity);
   if (found) {
     deal_out(*found, stores_in(own), job);
     remark("troth: resuming from the checkpoint of an earlier allocation; to start afresh, delete {}\n",
@@ -357,6 +361,7 @@ void LastingCheckpoints::adopt(Parcel& parcel) {
   for (const char* const name : {launch::resumed_variable, launch::file_notes_variable})
     submission.environment.erase(name);
   if (parcel.starts_afresh) {
+    fs::remove(keeper::lasting_names(folder_, true));
     fs::remove_all(keeper::lasting_envelopes(folder_, true));
     fs::remove(keeper::emitters_file(folder_));
   }
