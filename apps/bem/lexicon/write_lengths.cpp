@@ -27,15 +27,16 @@ constexpr const char* encodings[] = {"UTF-8",        "windows-1250", "windows-12
                                      "windows-1252", "windows-1253", "windows-1257"};
 
 Text transformed(Text text, const Text& rules) {
-  static std::map<Text, UTransliterator*> opened;
+  static std::map<Text, std::shared_ptr<UTransliterator>> opened;
   UErrorCode error = U_ZERO_ERROR;
-  UTransliterator*& transform = opened[rules];
+  std::shared_ptr<UTransliterator>& transform = opened[rules];
   if (transform == nullptr)
-    transform = utrans_openU(rules.c_str(), -1, UTRANS_FORWARD, nullptr, 0, nullptr, &error);
+    transform.reset(utrans_openU(rules.c_str(), -1, UTRANS_FORWARD, nullptr, 0, nullptr, &error),
+                    utrans_close);
   auto length = static_cast<std::int32_t>(text.size());
   std::int32_t limit = length;
   text.resize(4 * text.size());
-  utrans_transUChars(transform, text.data(), &length, 4 * length, 0, &limit, &error);
+  utrans_transUChars(transform.get(), text.data(), &length, 4 * length, 0, &limit, &error);
   if (U_FAILURE(error) != 0) throw std::runtime_error(u_errorName(error));
   return text.substr(0, length);
 }
