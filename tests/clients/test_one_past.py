@@ -18,7 +18,9 @@ class OnePastTest(ResumingCase):
         self.stop_after("x", self.start_run(*job)[0], signal.SIGKILL)
         shutil.copy(COURIER.parent / "seed_2/libseed.so", library)
         for _ in range(2):
-            self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
+            refused = self.execute(TROTH, "run", *SMALL, *job)
+            self.assertEqual(refused.returncode, 1)
+            self.assertIn(f"{library} has changed", refused.stderr)
 
     def test_on_other_processors_it_keeps_its_messages_and_emits_anew(self) -> None:
         self.environment |= {"TROTH_KEEPER_ENV": "GLIBC_TUNABLES,BITS", "BITS": "fused"}
