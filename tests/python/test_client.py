@@ -175,7 +175,7 @@ class FuturesTest(ClientTest):
         self.assertRaises(troth.Closed, cluster.submit, ECHO)
         del cluster, results
         gc.collect()
-        self.assertEqual(os.listdir(self.scratch / "tmp"), [])
+        eventually("its folder has gone", lambda: os.listdir(self.scratch / "tmp") == [])
 
     def test_a_joined_cluster_and_its_jobs_go_on(self):
         self.up()
