@@ -47,7 +47,10 @@ void claim_emitted(SetAside& entry, const std::vector<const StrayCopy*>& tellers
   for (const auto& [name, values] : hashes) {
     for (const std::string& hash : values) {
       const auto annex = std::ranges::lower_bound(entry.annexes, hash, {}, hash_of);
-      if (annex == entry.annexes.end() || hash_of(*annex) != hash) continue;
+      if (annex == entry.annexes.end() || hash_of(*annex) != hash) {
+        entry.other_emitted[name] = hash;
+        continue;
+      }
       const Blob& blob = annex->blobs.front();
       entry.emitted.push_back({{name_among_pasts(name, hash, values.size()), blob,
                                 blob.bytes - letter_line(entry.id, entry.life, true, name).size()},

@@ -31,6 +31,8 @@ struct SetAside {
   bool is_being_read = false;           // so it yet may
   std::vector<EmittedAnnex> emitted{};  // with a result, only those that it names
   bool may_have_more_emitted = false;   // once its files have been read
+  std::map<std::string, std::string>
+      other_emitted{};  // hashes by name: those that it names, and no stray has
 
   // Those that must have two copies.
   [[nodiscard]] std::vector<KeptFile> kept_files() const;

@@ -42,10 +42,22 @@ Json list_emitted(const SetAside& entry, const Json& request, const Roster& rost
   for (std::size_t index = request.value("after", std::size_t{0});
        index < count && letters.size() < set_aside_letters_in_page; ++index) {
     const auto& [letter, copies] = entry.emitted[index];
-    if (wanted.empty() || letter.name == wanted)
-      letters.emplace_back(letter).addresses = roster.addresses_of(copies);
+    if (!wanted.empty() && letter.name != wanted) continue;
+    std::ranges::move(roster.addresses_of(copies),
+                      std::back_inserter(letters.emplace_back(letter).addresses));
   }
   return {{"letters", letters}, {"count", count}, {"state", "done"}, {"error", ""}};
+}
+
+// A result that is set aside may share emitted files with the catalog's record of its job.
+void add_listed_files(SetAside& entry, Job& job) {
+  for (const auto& [name, hash] : entry.other_emitted) {
+    for (Letter& letter : job.mailbox().named(true, name)) {
+      if (letter.blob.hash == hash) entry.emitted.push_back({std::move(letter)});
+    }
+  }
+  std::ranges::sort(entry.emitted, {},
+                    [](const EmittedAnnex& each) -> const std::string& { return each.letter.name; });
 }
 
 // Whether its answer could differ if something were set aside.
@@ -387,7 +399,10 @@ std::string Coordinator::doubt_of(const std::string& id, const std::string& rece
 std::optional<SetAside> Coordinator::find_set_aside(const JobName& name) const {
   if (name.key.empty()) return std::nullopt;
   for (SetAside& entry : repairer_.set_aside(name.id)) {
-    if (JobName(entry.name).key == name.key || entry.result_blob.hash == name.key) return std::move(entry);
+    if (JobName(entry.name).key != name.key && entry.result_blob.hash != name.key) continue;
+    if (Job* const job = entry.life.empty() ? nullptr : find_job(entry.id, entry.life))
+      add_listed_files(entry, *job);
+    return std::move(entry);
   }
   return std::nullopt;
 }

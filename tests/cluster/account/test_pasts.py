@@ -152,6 +152,21 @@ class FileTest(PastCase):
         (self.out / "out-0.result").rename(self.out / "out-0")
         self.assertEqual(self.written(), self.echoes())
 
+    def test_a_result_comes_with_the_emitted_files_that_its_job_still_has(self) -> None:
+        self.up(3)
+        self.troth("submit", "--id", "a", "--", PEN_PAL, "echo")
+        self.converse(b"monday")
+        self.troth("hold", "a")
+        self.back_up("m0", "m1", "m2")
+        self.troth("up")
+        self.troth("resume", "a")
+        self.converse(b"monday", b"tuesday", b"")
+        result = f"a@{self.wait('a')['result_blob']['hash']}"
+        self.copy_backup_over()
+        self.await_set_aside(result)
+        eventually("it is whole", lambda: self.attempt("result", "--dir", self.dir, result, "--out", self.out)[0] == 0)
+        self.assertEqual(self.written(), {"out-0": b"monday", "out-1": b"tuesday"})
+
     def test_a_result_says_that_its_emitted_file_is_missing(self) -> None:
         name = self.lose_job("write", "note", "text")
         self.troth("down")
