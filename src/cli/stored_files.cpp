@@ -55,8 +55,11 @@ class StoredFiles {
     return all;
   }
 
-  [[nodiscard]] bool are_of_one_past() const {
-    return std::ranges::all_of(contents(), [](const auto& each) { return each.second.size() == 1; });
+  [[nodiscard]] bool agree_with(const std::optional<keeper::ResultMail>& mail) const {
+    return std::ranges::all_of(contents(), [&](const auto& each) {
+      const auto& [letter, hashes] = each;
+      return mail && hashes.size() == 1 && mail->agrees_with(letter.first, letter.second, hashes.front());
+    });
   }
 
   // Returns how many it wrote.
@@ -181,8 +184,11 @@ StoredFiles::Hashes files_of_earlier(const fs::path& dir, const StoredFiles& fil
 
 std::optional<keeper::Unpacked> read_result_alone(const fs::path& dir, const std::string& job,
                                                   const fs::path& out) {
-  return read_stored_result(dir, job, out, [&](const std::string& life) {
-    return has_every_letter(dir) && StoredFiles(dir, keeper::JobName(job).id, life).are_of_one_past();
+  return read_stored_result(dir, job, out, [&](const fs::path& copy) {
+    const Json line = keeper::header_of_kept(copy);
+    const auto mail =
+        line.contains("mail") ? std::optional(line["mail"].get<keeper::ResultMail>()) : std::nullopt;
+    return has_every_letter(dir) && StoredFiles(dir, copy.stem(), line.at("life")).agree_with(mail);
   });
 }
 

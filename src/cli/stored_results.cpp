@@ -141,13 +141,15 @@ Fates fates_of(const Found& found, const keeper::JobName& name, std::string rece
 }
 
 // A result that is set aside remains its job's, until that job has gone another way.
-void disown_outlived(const std::map<fs::path, std::string>& results, const PastTest& has_one_past,
-                     Fates& fates) {
-  std::map<std::string, bool> stands;  // by life
-  for (const auto& [file, life] : results) {
+void disown_outlived(const Found& found, const PastTest& has_one_past, Fates& fates) {
+  std::map<fs::path, bool> stands;  // by name
+  for (const auto& [file, life] : found.results) {
     if (!fates.set_aside.contains(file) || fates.disowned.contains(file)) continue;
-    if (!stands.contains(life)) stands[life] = has_one_past(life);
-    if (stands[life]) continue;
+    if (!stands.contains(file.filename())) {
+      const std::optional<fs::path> copy = sound_copy_of(found, file.filename());
+      stands[file.filename()] = copy && has_one_past(*copy);
+    }
+    if (stands[file.filename()]) continue;
     fates.disowned.insert(file);
     fates.superseded.insert(file);
   }
@@ -216,7 +218,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     throw std::runtime_error(fmt::format(
         "the cluster is not running, and job {} was not done when these folders last heard of it", job));
   const std::string names = list_names(copies, fates.set_aside);
-  if (name.key != hash_of_copy(copies.begin()->first)) disown_outlived(copies, has_one_past, fates);
+  if (name.key != hash_of_copy(copies.begin()->first)) disown_outlived(found, has_one_past, fates);
   // A done job has two copies. Versions whose results name no life left no other trace of a deletion.
   if (name.key.empty() && copies.size() == 1 && copies.begin()->second.empty() && !fates.know_standing &&
       found.keepers.size() > 1) {

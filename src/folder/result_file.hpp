@@ -25,6 +25,13 @@ namespace troth::keeper {
 struct ResultMail {
   std::map<std::string, std::string> emitted;
   std::map<std::string, std::string> sent;
+
+  // A message that the result does not name was not needed for it.
+  [[nodiscard]] bool agrees_with(bool is_emitted, const std::string& name, const std::string& hash) const {
+    const auto& hashes = is_emitted ? emitted : sent;
+    const auto own = hashes.find(name);
+    return own == hashes.end() ? !is_emitted : own->second == hash;
+  }
 };
 TROTH_JSON(ResultMail, emitted, sent)
 

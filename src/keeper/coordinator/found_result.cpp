@@ -7,16 +7,13 @@ namespace troth::keeper {
 
 namespace {
 
-// A message that the result does not name was not needed for it.
 std::string disagreement(const std::optional<ResultMail>& mail, Mailbox& mailbox) {
   for (const bool is_emitted : {false, true}) {
     for (std::size_t seen = 0; seen < mailbox.count(is_emitted);) {
       if (!mail) return "does not say which messages and emitted files it was made with";
-      const auto& hashes = is_emitted ? mail->emitted : mail->sent;
       for (const Letter& letter : mailbox.after(is_emitted, seen)) {
         ++seen;
-        const auto own = hashes.find(letter.name);
-        if (own == hashes.end() ? is_emitted : own->second != letter.blob.hash)
+        if (!mail->agrees_with(is_emitted, letter.name, letter.blob.hash))
           return fmt::format("was not made with {} that it has now",
                              launch::describe_letter(is_emitted, letter.name));
       }

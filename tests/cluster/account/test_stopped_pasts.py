@@ -17,6 +17,12 @@ class StoppedPastTest(PastCase):
         self.kill_machines("m0", "m1", "m2")
         for folder in (self.dir, *self.dir.glob("machines/*/kept")):
             self.assertEqual(self.attempt("result", "--dir", folder, job, "--out", self.out)[:2], (1, ""))
+        # As if the holders of the earlier message had been put back whole.
+        for copy in self.copies()["in-0"]:
+            if copy.read_bytes().endswith(b"monday"):
+                copy.unlink()
+        for name in ("a", job):
+            self.assertEqual(self.attempt("result", "--dir", self.dir, name, "--out", self.out)[:2], (1, ""))
 
     def test_unlisted_files_are_read_by_their_name(self) -> None:
         self.back_up_held_job()
