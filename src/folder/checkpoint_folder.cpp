@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "catalog/reserve.hpp"
 #include "control/loop.hpp"
 #include "security/ownership.hpp"
 
@@ -14,18 +15,42 @@ bool lies_in_or_is(const fs::path& path, const fs::path& folder) {
   return *fs::relative(path, folder).begin() != "..";
 }
 
-// Adds to what is there. The two may be on different file systems.
-void move_tree(const fs::path& from, const fs::path& to) {
-  if (::rename(from.c_str(), to.c_str()) == 0) return sync_name(to);
+// Adds to what is there.
+void copy_synced(const fs::path& from, const fs::path& to) {
   if (fs::is_directory(fs::symlink_status(from))) {
     make_private_folder(to);
-    for (const fs::path& entry : read_folder(from)) move_tree(entry, to / entry.filename());
-  } else {
-    fs::copy_file(from, to, fs::copy_options::overwrite_existing);
-    OpenFile(to, O_RDONLY).sync();
-    sync_name(to);
+    for (const fs::path& entry : read_folder(from)) copy_synced(entry, to / entry.filename());
+    return;
   }
-  fs::remove(from);
+  const OpenFile copy(to, O_WRONLY | O_CREAT | O_TRUNC);
+  read_chunks(from, [&](std::string_view bytes) { copy.write_all(bytes); });
+  copy.sync();
+  sync_name(to);
+}
+
+// Returns false if there is no room for all, and then deletes none of them.
+bool move_jobs(const fs::path& from, const fs::path& to) {
+  std::vector<fs::path> copied;
+  std::vector<fs::path> made;
+  for (const fs::path& job : read_folder(from)) {
+    const fs::path target = to / job.filename();
+    if (::rename(job.c_str(), target.c_str()) == 0) {
+      sync_name(target);
+      continue;
+    }
+    if (!fs::exists(target)) made.push_back(target);
+    bool has_room = true;
+    run_logged([&] {
+      has_room = catalog::fits([&] { copy_synced(job, target); });
+      copied.push_back(job);
+    });
+    if (has_room) continue;
+    for (const fs::path& each : made) discard(each);
+    return false;
+  }
+  for (const fs::path& job : copied) discard(job);
+  if (!fs::is_symlink(from)) fs::remove(from);
+  return true;
 }
 
 }  // namespace
@@ -53,12 +78,16 @@ CheckpointFolder::CheckpointFolder(const fs::path& dir, const Config& config,
 
 void CheckpointFolder::bring_along() const {
   for (const fs::path& folder : earlier_) {
+    bool has_room = true;
     run_logged([&] {
       if (!fs::exists(folder) || lies_in_or_is(path_, folder)) return;
       security::require_guarded(folder);
-      for (const fs::path& job : read_folder(folder)) move_tree(job, path_ / job.filename());
-      if (!fs::is_symlink(folder)) fs::remove(folder);
+      has_room = move_jobs(folder, path_);
     });
+    if (has_room) continue;
+    throw std::runtime_error(fmt::format(
+        "{} has no room for the checkpoints in {}; give a larger --checkpoint-dir, or delete them",
+        path_.parent_path().string(), folder.string()));
   }
 }
 

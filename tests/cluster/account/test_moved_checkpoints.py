@@ -24,8 +24,13 @@ class MovedCheckpointTest(ChainCase):
     def test_they_go_to_each_new_checkpoint_dir(self) -> None:
         self.stop_with_saved_work()
         (disk := self.scratch / "disk").mkdir()
-        shell(f"mount -t tmpfs -o mode=700 disk {disk}")
+        shell(f"mount -t tmpfs -o mode=700,size=8k disk {disk}")
         self.addCleanup(shell, f"umount --lazy {disk}")
+        saved = self.on_disks("checkpoints/*/*/*")
+        self.assert_refused("has no room for the checkpoints", "up", "--dir", self.dir, "--checkpoint-dir", disk)
+        self.attempt("down", "--dir", self.dir)
+        self.assertEqual(self.on_disks("checkpoints/*/*/*"), saved)
+        shell(f"mount -o remount,size=1g disk {disk}")
         for folder in (disk, self.scratch / "saved"):
             self.troth("up", "--checkpoint-dir", folder)
             self.troth("down")
