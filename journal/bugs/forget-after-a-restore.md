@@ -3,9 +3,10 @@
 - **Found by** the model that wrote the inventory, by reading.
 - **Showed as** exit 0 without `--force`, for the two holders of a done result. The catalog had gone back to before the job, and both had been down since.
 - **Cause.** The account knew of such a file only once a holder had shown it.
-- **Fix.** `forget` sends the receipts in its `--dir`. A job that they name, and that is neither listed, deleted nor in the inventory, gets a row whose holders are the machines that have not been heard.
+- **Fix.** `forget` sends the receipts in its `--dir`. A job that they name, and that is neither listed nor deleted, and whose result or emitted files have not been seen, gets a row whose holders are the machines that have not been heard.
 - **Test.** tests/cluster/account/test_receipts.py.
 - **Cost.** While a folder has the receipt of a job that is lost for good, `forget` through it needs `--force` for a machine that this coordinator has never heard.
+- **Wrong guess.** At first any file in the inventory made the job known. A model testing this fix left one message on a third machine.
 
 ## Without a receipt
 

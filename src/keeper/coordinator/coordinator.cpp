@@ -100,7 +100,9 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   Account account = stalled_account(stored, stored.inventory, stored.members, machines, asker);
   Lives known;
   for (const JobRecord& job : stored.jobs) known.add(job.life);
-  for (const auto& [key, page] : stored.inventory) known.add(page.lot.life);
+  for (const auto& [key, page] : stored.inventory) {
+    if (page.lot.is_result) known.add(page.lot.life);
+  }
   Names unheard = machines;
   if (!stored.members.is_null()) std::erase(unheard, stored.members.value("departing", ""));
   list_missed_jobs(*asker.receipts.load(), known, stored.deleted, unheard, account);

@@ -18,11 +18,12 @@ struct Lot {
   std::string life;
   bool is_of_groups = false;  // otherwise it is set aside
   std::string token{};        // as in a Stray
+  bool is_result = false;     // the same
 
   auto operator<=>(const Lot&) const = default;
   [[nodiscard]] Need need_of(const std::set<std::string>& holders) const;
 };
-TROTH_JSON(Lot, job, life, is_of_groups, token)
+TROTH_JSON(Lot, job, life, is_of_groups, token, is_result)
 
 // Holders, by item. A file goes by its hash, and a part by name_of_part().
 using Holdings = std::map<std::string, std::set<std::string>>;

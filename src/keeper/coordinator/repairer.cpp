@@ -94,7 +94,7 @@ void Repairer::take_inventory() {
     if (strays == nullptr) continue;
     for (const Stray& stray : *strays) {
       if ((stray.is_result || stray.is_annex) && !stray.is_provisional && is_set_aside(stray))
-        seen[{stray.job, stray.life, false, stray.token}][stray.blob.hash].insert(name);
+        seen[{stray.job, stray.life, false, stray.token, stray.is_result}][stray.blob.hash].insert(name);
     }
   }
   for (auto& each : seen) {
@@ -332,10 +332,14 @@ void Repairer::list_missed(const Json& receipts, Account& account) const {
     const Report& report = leadership_.roster.find(name)->report;
     return told_.contains(name) && !report.keeps_files;
   });
-  Lives known = present_lives();
+  Lives known;
   for (const Lot& lot : inventory_.lots(false)) {
-    if (!lot.life.empty()) known.add(lot.life);
+    if (lot.is_result) known.add(lot.life);
   }
+  for (const SetAside& entry : set_aside("")) {
+    if (!entry.other_emitted.empty()) known.remove(entry.life);
+  }
+  known.add(present_lives());
   list_missed_jobs(receipts, known, deleted_, unheard, account);
 }
 

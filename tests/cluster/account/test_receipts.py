@@ -9,7 +9,7 @@ from isolation import isolate
 
 class LostHoldersCase(PastCase):
     def restore_without_holders(self) -> tuple[str, set[str]]:
-        """Returns the name of a done job, and its holders. They are down, and no other machine knows of it."""
+        """Returns the name of a done job, and its holders. They are down, and the others have only a letter of it."""
         self.up(7)
         voters = set(self.settle()["catalog"]["holders"])
         names = self.names()
@@ -17,12 +17,15 @@ class LostHoldersCase(PastCase):
         self.back_up(*catalogs)
         self.troth("up")
         while True:
-            done = self.wait(self.submit(options=("--machines", 1)))
+            done = self.wait(self.pen_pal("write", "note", "text"))
             holders = {copy["machine"] for copy in done["result_copies"]}
             if len(holders & voters) < 2:
                 break
             self.troth("delete", done["id"])
         self.restore(*catalogs)
+        letter = next(file for file in self.copies()["note"] if file.stem == done["id"])
+        (third := self.folder(min(set(names) - holders)) / "kept/node0").mkdir(exist_ok=True)
+        (third / letter.name).write_bytes(letter.read_bytes())
         self.start_keepers(*sorted(set(names) - holders))
         eventually("they answer", lambda: self.attempt("status", "--dir", self.dir)[0] == 0)
         return "{id}@{life}".format(**done), holders
@@ -37,7 +40,8 @@ class ReceiptTest(LostHoldersCase):
         self.assert_refused(name, "forget", "--dir", self.dir, *holders)
         self.troth("up")
         eventually("it is listed", lambda: self.states()[name] == "done")
-        self.assertEqual(self.troth("result", name), "hello\n")
+        self.troth("result", name, "--out", self.out)
+        self.assertEqual(set(self.written()), {"note", "result"})
 
 
 if __name__ == "__main__":
