@@ -12,7 +12,7 @@
   While there is a job the slots have 1 MiB for growth. Records that outgrow that are compressed, and attempts that failed alike take almost nothing then.
   If etcd's database outgrows its own reserve, its members stop, and the catalog [goes back to files](restart-on-full-disks.md).
 - **Tests.** `FillingDisks` in tests/catalog/test_full_disks.py, and tests/catalog/test_reserves.py. One of the latter holds every file open, so that no freed block ever comes back: it loses every race.
-- **Cost.** About 4 MiB on a lone holder that has a job, 2 MiB on each of two, and 128 KiB on every machine. A dozen system calls for each write. Earlier releases cannot read a file that was last written on a full disk.
+- **Cost.** About 4 MiB on each holder of files while there is a job, and 128 KiB on every machine. A dozen system calls for each write. Earlier releases cannot read a file that was last written on a full disk.
 - **What failed.** At first the replaced file was dropped if it was smaller than the other slot. A test that needs a disk to stay full saw that block come free.
 - **Weighed.** Letting a deletion overtake the writes before it would need no room for growth, but every confirmation relies on their order.
 - **Left.** Over 1 MiB of arguments that do not compress, accepted in the instant before the disk fills, still hold up the writes behind them. A file system that copies on write honours no reserve, so there the slots are given up as before.

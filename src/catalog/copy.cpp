@@ -95,12 +95,21 @@ std::optional<Copy> CopyFile::load() const {
 void CopyFile::save(const Copy& copy) const {
   const json contents = copy;
   // A spare must never stand in for a copy of a later era.
-  if (!is_lone(copy) && std::filesystem::remove(spare_.path())) {
-    sync_name(path());
-    Reserve(spare_.path(), 0).release();
-  }
+  if (!is_lone(copy) && std::filesystem::remove(spare_.path())) sync_name(path());
   file_.save(contents, growth_of(copy));
-  if (is_lone(copy)) spare_.save(contents, growth_of(copy));
+  const Reserve for_spare(spare_.path(), growth_of(copy));
+  if (is_lone(copy)) {
+    spare_.save(contents, growth_of(copy));
+  } else if (copy.layout.etcd) {
+    for_spare.release();
+  } else {
+    for_spare.fill(std::filesystem::file_size(path()));  // the other holder may be forgotten
+  }
+}
+
+void CopyFile::remove() const {
+  if (std::filesystem::remove(path())) sync_name(path());
+  for (const CheckedFile* file : {&file_, &spare_}) Reserve(file->path(), 0).release();
 }
 
 bool CopyFile::mend(const Copy& copy) const {

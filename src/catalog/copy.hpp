@@ -63,6 +63,9 @@ class CopyFile {
   // Lets `copy` and its successors be saved in the room of `donor`, which nothing needs any more.
   void make_room_for(const Copy& copy, const std::filesystem::path& donor) const;
 
+  // Requires: it has no spare.
+  void remove() const;
+
   [[nodiscard]] bool exists() const;
   [[nodiscard]] const std::filesystem::path& path() const { return file_.path(); }
 

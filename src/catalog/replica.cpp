@@ -31,8 +31,8 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
       client_port_(options),
       peer_port_(options),
       view_{.offer = {options.machine, "", contact, client_port_.endpoint(), peer_port_.endpoint()},
-            .has_etcd = launcher_.available(),
             .failure_domain = options.failure_domain} {
+  examine(false);
   renew_offer();
 }
 
@@ -160,8 +160,7 @@ void Replica::dismiss(const std::string& offer) {
 
 void Replica::drop() {
   mend_ = nullptr;
-  if (std::filesystem::remove(path())) sync_name(path());
-  Reserve(path(), 0).release();
+  file_.remove();
 }
 
 std::set<std::string> Replica::note_unused_offer() {
@@ -173,6 +172,8 @@ std::set<std::string> Replica::note_unused_offer() {
 
 Inventory Replica::volunteer(std::uint64_t era) {
   replace_whole_file(options_.dir / "writable", "");
+  examine(false);
+  if (view().full) throw std::runtime_error("its disk is full");
   return seal(era);
 }
 

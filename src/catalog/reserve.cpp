@@ -55,7 +55,6 @@ bool fits(const std::function<void()>& write) try {
   return false;
 }
 
-// Returns whether both slots have all their room.
 bool Reserve::fill(std::size_t bytes) const try {
   fs::remove(slot_name(file_, "old"));  // which a crash may have left
   bool is_whole = true;
@@ -75,7 +74,7 @@ bool Reserve::fill(std::size_t bytes) const try {
 void Reserve::refill() const {
   std::error_code missing;
   const std::uintmax_t bytes = fs::file_size(file_, missing);
-  (void)fill(missing ? 0 : bytes);
+  fill(missing ? 0 : bytes);
 }
 
 void Reserve::release() const {

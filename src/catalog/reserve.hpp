@@ -26,14 +26,14 @@ class Reserve {
 
   // Takes the room that it lacks, if the disk has that.
   void refill() const;
+  // The same for a file of that many bytes. Returns whether both slots have all their room.
+  bool fill(std::size_t bytes) const;
   void release() const;
 
   // Makes a slot of `donor`, which nothing needs any more, for a file of that many bytes.
   void adopt(const std::filesystem::path& donor, std::size_t bytes) const;
 
  private:
-  [[nodiscard]] bool fill(std::size_t bytes) const;
-
   std::filesystem::path file_;
   std::size_t growth_;
 };

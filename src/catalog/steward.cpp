@@ -159,8 +159,9 @@ void Steward::consider_handover(const Layout& layout) {
   const std::vector<View> others = peers_.outsiders({.holders = layout.voters()});
   std::vector<Holder> newcomers = choose_newcomers(census.views, others);
   std::string leaving;
-  const bool one_is_full = std::ranges::count(census.views, true, &View::full) == 1;
-  if (const auto goes = std::ranges::find(census.views, true, one_is_full ? &View::full : &View::leaving);
+  const auto full = std::ranges::count(census.views, true, &View::full);
+  const bool for_room = full == 1 || std::ranges::none_of(census.views, &View::leaving);
+  if (const auto goes = std::ranges::find(census.views, true, for_room ? &View::full : &View::leaving);
       !layout.etcd && census.views.size() == 2 && goes != census.views.end()) {
     newcomers = choose_newcomers({View()}, others);
     if (!newcomers.empty()) leaving = goes->offer.machine;

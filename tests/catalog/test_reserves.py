@@ -2,6 +2,7 @@
 
 import secrets
 import subprocess
+import time
 import unittest
 
 from cluster import ClusterTest, Machine, Status, wait_until
@@ -11,11 +12,11 @@ from isolation import isolate, shell
 
 
 class Reserves(ClusterTest):
-    def start_on_small_disks(self, count: int) -> list[Machine]:
+    def start_on_small_disks(self, count: int, mebibytes: int = 8) -> list[Machine]:
         for index in range(count):
             folder = self.root / f"m{index}"
             folder.mkdir()
-            shell(f"mount -t tmpfs -o size={170 if count > 2 else 8}m disk {folder}")
+            shell(f"mount -t tmpfs -o size={mebibytes}m disk {folder}")
             self.addCleanup(shell, f"umount --lazy {folder}")
         return self.start_cluster(count)
 
@@ -26,7 +27,7 @@ class Reserves(ClusterTest):
             machine.join(self.machines[0])
 
     def assert_outlasts_restarts(self, count: int, backend: str) -> None:
-        machines = self.start_on_small_disks(count)
+        machines = self.start_on_small_disks(count, 170 if count > 2 else 8)
         for number in range(1, 4):
             machines[0].put(f"job {number}", "x" * 100_000)
         with History(machines) as clients:
@@ -79,6 +80,34 @@ class Reserves(ClusterTest):
             self.assertIn("No space left", only.health()["problem"])
         only.put("job 2")
         self.assertEqual((only.keys(), only.health()["problem"]), ({"job 0", "job 2"}, ""))
+
+    def test_a_full_holder_goes_on_alone_once_the_other_is_forgotten(self) -> None:
+        first, second = self.start_on_small_disks(2)
+        first.put("job 1", secrets.token_hex(50_000))
+        with filling(first.dir):
+            second.kill()
+            first.process.ask({"verb": "give_up_on", "machines": [second.name]})
+            first.put("job 2")
+            self.assertEqual(first.keys(), {"job 0", "job 1", "job 2"})
+
+    def test_two_full_holders_hand_over_to_machines_with_room(self) -> None:
+        machines = self.start_on_small_disks(4)
+        others = [each for each in machines if each.name not in machines[0].health()["holders"]]
+        with filling(*(each.dir for each in machines if each not in others)):
+            self.wait_for_holders("mirror", others)
+        self.assertEqual(others[0].keys(), {"job 0"})
+
+    def test_the_catalog_does_not_move_to_a_machine_that_starts_on_a_full_disk(self) -> None:
+        machines = self.start_on_small_disks(3)
+        machines[0].put("job 1", secrets.token_hex(50_000))
+        (other,) = (each for each in machines if each.name not in machines[0].health()["holders"])
+        other.kill()
+        with filling(other.dir, machines[0].dir):
+            for number in range(20):
+                other.join(machines[0])
+                other.put("job 0", str(number))
+                other.kill()
+                time.sleep(0.1)  # a holder looks at its disk only once a second
 
     def test_what_is_erased_leaves_the_disk(self) -> None:
         (only,) = self.start_on_small_disks(1)
