@@ -9,3 +9,12 @@
 - **Weighed.** Asking two members needs two that answer, which a site need not provide.
 - **What failed.** At first only the listing was refused. Single reads still worked, so `forget` took the catalog for sound and did nothing.
 - **Left.** Records that an earlier release wrote last have no sum until the first write after the upgrade. A member that is wholly in the past is caught by the keepers' marks, as a snapshot is.
+
+## The two keys that are read alone
+
+- **Found by** a model testing jobs, which flipped a bit of a key's name in one of three real members.
+- **Showed as** keepers that all exited for want of the cluster's id. With the coordinator's key hidden, a claim held on that member alone, and so did every later write.
+- **Cause.** One endpoint's word that a key was absent was believed.
+- **Fix.** The other endpoints are asked too. That costs a read from each, only for a key that is absent.
+- **Test.** `test_so_is_one_that_hides_the_coordinator_and_the_id`.
+- **Left.** One member's word still settles a write. So the same can follow if it gives an old revision of the coordinator's key, or no other endpoint answers.

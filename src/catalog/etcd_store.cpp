@@ -290,6 +290,12 @@ Listing EtcdStore::read(const std::string& key, bool as_prefix, Instant deadline
   do {
     std::optional<Page> page = place_.confirms ? read_agreed_page(from, end, revision, deadline)
                                                : read_page(from, end, revision, deadline);
+    for (std::size_t left = place_.doubts_absence && !as_prefix ? place_.endpoints(false).size() : 0;
+         left > 1 && page && page->records.empty(); --left) {
+      try_another();
+      revision = 0;
+      page = read_page(from, end, revision, deadline);
+    }
     if (!page) return {};
     for (const auto& [index, endpoint] : page->damaged)
       mend(page->records[index].value(), endpoint, deadline);

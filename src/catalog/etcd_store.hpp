@@ -46,7 +46,8 @@ class EtcdStore final : public Backend {
     // out.
     std::function<void(Record)> set_aside;
     std::function<void(const std::string&)> log;  // optional
-    bool confirms = false;  // each endpoint is another member, so that one can check the other
+    bool confirms = false;        // each endpoint is another member, so that one can check the other
+    bool doubts_absence = false;  // a key that one endpoint lacks is looked for at the others
     std::function<void(const std::string&)> on_failure;  // optional; told why a try has failed
   };
 

@@ -61,6 +61,7 @@ EtcdStore::Place site_place(const security::Credentials& credentials, const Opti
           .endpoints = [endpoints = parse_endpoints(options.site_etcd.endpoints)](bool) { return endpoints; },
           .may_be_bare = true,
           .log = options.log,
+          .doubts_absence = true,
           .on_failure =
               [log = failure_logger(options), then = std::move(on_failure)](const std::string& failure) {
                 log(failure);

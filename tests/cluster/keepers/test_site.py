@@ -475,14 +475,20 @@ class EndpointTest(SiteCase):
         return ("--etcd-endpoints", f"https://127.0.0.1:{server.server_port}", *site.files)
 
     def test_a_member_that_hides_a_record_is_passed_over(self) -> None:
-        asked = threading.local()
-        damaged: dict[str, str] = {}  # the first that is asked for a job
+        self.assert_passes_over_one_that_hides(b"/job/")
 
-        def hide_jobs(path: str, request: bytes) -> tuple[int, bytes]:
+    def test_so_is_one_that_hides_the_coordinator_and_the_id(self) -> None:
+        self.assert_passes_over_one_that_hides(b"/(coordinator|identity)$")
+
+    def assert_passes_over_one_that_hides(self, keys: bytes) -> None:
+        asked = threading.local()
+        damaged: dict[str, str] = {}  # the first that is asked for one of those
+
+        def hide(path: str, request: bytes) -> tuple[int, bytes]:
             status, body = SiteEtcd.post(self.site, path, request)
             answer = json.loads(body)
             for pairs in (each.get("response_range", {}).get("kvs", []) for each in answer.get("responses", [])):
-                others = [pair for pair in pairs if b"/job/" not in base64.b64decode(pair["key"])]
+                others = [pair for pair in pairs if not re.search(keys, base64.b64decode(pair["key"]))]
                 if others != pairs and damaged.setdefault("member", asked.member) == asked.member:
                     pairs[:] = others
             return status, json.dumps(answer).encode()
@@ -490,7 +496,7 @@ class EndpointTest(SiteCase):
         def start_member(name: str) -> object:
             return self.start_gateway("3.4.23", lambda _: setattr(asked, "member", name))[1]
 
-        self.enterContext(unittest.mock.patch.object(self.site, "post", hide_jobs))
+        self.enterContext(unittest.mock.patch.object(self.site, "post", hide))
         self.up(1, "--etcd-endpoints", f"{start_member('a')},{start_member('b')}", *self.site.files)
         job = self.finish("kept")
         self.troth("down")
