@@ -94,7 +94,7 @@ class Reserves(ClusterTest):
         machines = self.start_on_small_disks(4)
         others = [each for each in machines if each.name not in machines[0].health()["holders"]]
         with filling(*(each.dir for each in machines if each not in others)):
-            self.wait_for_holders("mirror", others)
+            wait_until(lambda: others[0].health()["holders"] == [each.name for each in others], "both have moved")
         self.assertEqual(others[0].keys(), {"job 0"})
 
     def test_the_catalog_does_not_move_to_a_machine_that_starts_on_a_full_disk(self) -> None:
