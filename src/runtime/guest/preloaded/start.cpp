@@ -38,20 +38,13 @@ int note_library(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) 
   return 0;
 }
 
-// Its libraries are part of its identity, which is compared anyway. See launch::launch_variable.
-bool is_domain(char** environment) {
-  while (*environment != nullptr && !std::string_view(*environment).starts_with("TROTH_LAUNCH="))
-    ++environment;
-  return *environment != nullptr;
-}
-
 // Only the GNU C library passes these arguments.
 [[gnu::constructor]] void begin_watch(int /*count*/, char** /*arguments*/, char** environment) {
   if (start_thread_sanitizer != nullptr) return;  // it crashes at any call that comes this early
   const int before = errno;
   if (gnu_get_libc_version != nullptr && open_file_notebook(environment)) {
     note_loaded_code(reinterpret_cast<const char*>(getauxval(AT_EXECFN)));
-    if (!is_domain(environment)) dl_iterate_phdr(note_library, nullptr);
+    dl_iterate_phdr(note_library, nullptr);
     watch_file_calls();
     troth_watches_files = true;
   }
