@@ -8,7 +8,9 @@
 - **Test.** `DecoyTest` in tests/clients/test_open_input.py.
 - **Cost.** A copy of up to 64 KiB in each domain.
 - **What failed.** A Troth program that a task started copied its parent's decoy, and so failed that job. It now knows one by its name.
+  Each node opened `main`'s copy of a large input's descriptor again, which counted as a read; `direct_input_test` showed it. A model testing the runtime found that a second `troth::run` made each replaced call call itself.
 - **Left.** A child process that seeks in that decoy, maps it or calls `pread` sees one zero, and so does a wholly static program with the last two. The job fails.
+  A child that only asks for the size, as `wc -c` does, leaves no mark and gets a wrong one.
 
 No object of the kernel's gives nothing, marks every read, and yet looks worth reading:
 
