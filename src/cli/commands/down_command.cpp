@@ -6,6 +6,7 @@
 
 #include "cli/commands/unlisted.hpp"
 #include "cli/options.hpp"
+#include "keeper/node/families.hpp"
 
 namespace troth::cli {
 
@@ -126,6 +127,7 @@ void down(const ClusterAddress& where) {
     reached = false;
   }
   stop_keepers(folders);
+  keeper::end_orphaned_families(folders);
   stop_keepers_elsewhere(folders);
   if (!reached) left = peers_that_may_run(where.dir);
   for (const fs::path& folder : folders) std::erase(left, folder.filename().string());

@@ -8,10 +8,13 @@
 
 #include <charconv>
 #include <csignal>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
 
 #include "control/loop.hpp"
+#include "folder/config.hpp"
 
 namespace troth::keeper {
 
@@ -31,14 +34,14 @@ rlim_t home_of_families(const fs::path& dir) {
 }
 
 // A process that has been killed starts no other, so a pass that finds nobody new is the last.
-void kill_families(rlim_t home) {
+void kill_families(const std::function<bool(rlim_t home)>& is_orphaned) {
   std::set<pid_t> seen{::getpid()};
   for (std::size_t before = 0; std::exchange(before, seen.size()) != seen.size();) {
     for (const fs::path& entry : list_folder("/proc")) {
       const std::string name = entry.filename();
       pid_t process = 0;
       std::from_chars(name.data(), name.data() + name.size(), process);
-      if (process > 0 && Family::of(process).home == home && seen.insert(process).second)
+      if (process > 0 && is_orphaned(Family::of(process).home) && seen.insert(process).second)
         ::kill(process, SIGKILL);
     }
   }
@@ -59,7 +62,7 @@ bool reap_orphans(rlim_t home) {
 
 rlim_t take_over_families(const fs::path& dir) {
   const rlim_t home = home_of_families(dir);
-  kill_families(home);
+  kill_families([home](rlim_t other) { return other == home; });
   in_background([home] {
     // The keeper's other children are reaped by their owners.
     for (siginfo_t ended{};;) {
@@ -68,6 +71,22 @@ rlim_t take_over_families(const fs::path& dir) {
     }
   });
   return home;
+}
+
+// A keeper may start at any time, so its lock is looked at after each process is found.
+void end_orphaned_families(const std::vector<fs::path>& dirs) {
+  std::map<rlim_t, fs::path> homes;
+  for (const fs::path& dir : dirs) {
+    try {
+      homes[home_of_families(dir)] = dir;
+    } catch (const std::system_error&) {
+      if (fs::exists(dir)) throw;  // a temporary cluster's folder goes with its keepers
+    }
+  }
+  kill_families([&](rlim_t home) {
+    const auto found = homes.find(home);
+    return found != homes.end() && !running_keeper(found->second) && !is_locked_elsewhere(found->second);
+  });
 }
 
 // Whichever end closes first signals the other's owner.

@@ -9,6 +9,8 @@ namespace troth::keeper {
 // Kills what is left of the families of this folder's earlier keepers, and from then on reaps each orphan as
 // it ends. Returns the folder's Family::home. Requires: this process has the folder's lock.
 [[nodiscard]] rlim_t take_over_families(const fs::path& dir);
+// Kills what is left of the families of those folders that have no keeper.
+void end_orphaned_families(const std::vector<fs::path>& dirs);
 
 // The kernel kills a process group when these close, as they do however the keeper dies.
 using Tether = std::array<Descriptor, 2>;

@@ -37,6 +37,12 @@ class FamiliesTest(ClusterTest):
         self.assertEqual(self.wait(job)["result"], "0")
         self.assertTrue(select.select([child], [], [], 0)[0])
 
+    def test_down_ends_a_child_that_a_killed_keeper_left(self) -> None:
+        _, child = self.start_child("timeout 300")
+        self.kill_keeper()
+        self.troth("down")
+        self.assertTrue(select.select([child], [], [], 30)[0])
+
     def test_another_folders_keeper_does_not(self) -> None:
         _, child = self.start_child("setsid --wait")
         self.kill_keeper()
