@@ -132,11 +132,13 @@ struct GroupTally {
   std::uint64_t running = 0;
   std::uint64_t recovering = 0;  // that a fault has stopped, and that are yet to run again
   std::uint64_t vacating = 0;    // that still need a machine which is leaving
+  std::uint64_t withheld = 0;    // whose results wait only for the trunk's pause to end
   std::uint64_t tasks = 0;       // that those which are out have finished and kept
   std::uint64_t ready = 0;       // these three are of those that run
   std::uint64_t memory_bytes = 0;
   double longest_task_seconds = 0;
   bool are_all_given = false;  // to the trunk's present attempt
+  std::string last_trouble;    // why one last started again
   std::uint64_t done = 0;
   std::uint64_t restarts = 0;
   std::uint64_t moved = 0;
@@ -160,7 +162,7 @@ struct GroupTally {
 };
 TROTH_JSON(GroupTally, dispatcher, out, running, recovering, vacating, tasks, ready, memory_bytes,
            longest_task_seconds, done, restarts, moved, checkpoints, tasks_rerun, cut_short, handed_back,
-           are_all_given)
+           are_all_given, withheld, last_trouble)
 
 // That a job keeps losing a long task to other jobs, and finishes none in between.
 struct Setback {

@@ -18,6 +18,10 @@ Json moment(double at) { return at > 0 ? Json(std::round(at * 1000) / 1000) : Js
 
 }  // namespace
 
+std::string brief_reason(std::string_view reason) {
+  return std::string(clip(reason.substr(0, reason.find('\n')), max_reason_bytes));
+}
+
 void History::begin(std::uint32_t attempt, std::uint32_t machines, double at) {
   if (entries_.size() == max_attempts) entries_.erase(1);
   Json entry{{"attempt", attempt}, {"machines", machines}, {"began_at", moment(at)}};
@@ -40,9 +44,7 @@ void History::note_running(std::uint64_t restored_tasks, double at) {
 
 void History::end(const std::string& reason, double at) {
   if (!lacks("ended_at")) return;
-  entries_.back().update(
-      {{"ended_at", moment(at)},
-       {"ended_because", clip(std::string_view(reason).substr(0, reason.find('\n')), max_reason_bytes)}});
+  entries_.back().update({{"ended_at", moment(at)}, {"ended_because", brief_reason(reason)}});
 }
 
 void History::reopen() { entries_.back().update({{"ended_at", nullptr}, {"ended_because", nullptr}}); }
@@ -77,6 +79,7 @@ void History::note_group_losses(const GroupTally& before, const GroupTally& afte
     if (losses.size() == max_group_losses) losses.erase(0);
     losses.push_back({{"at", moment(silent_at > 0 ? silent_at : at)},
                       {"groups", after.restarts - before.restarts},
+                      {"because", after.last_trouble},
                       {"tasks_rerun", 0},
                       {"tasks_kept", tasks_kept},
                       {"running_at", nullptr}});

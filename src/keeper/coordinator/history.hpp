@@ -47,4 +47,7 @@ class History {
 // The mean for the latest few attempts that lost a machine, with the time since. It is 0 before the second.
 [[nodiscard]] double seconds_between_losses(const Json& entries, double now);
 
+// As much of it as a history keeps.
+[[nodiscard]] std::string brief_reason(std::string_view reason);
+
 }  // namespace troth::keeper

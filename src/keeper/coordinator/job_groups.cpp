@@ -11,6 +11,8 @@ namespace troth::keeper {
 
 namespace {
 
+constexpr double most_seconds_paused_for_task = 3;
+
 bool has_group(const Roster::Entry& machine, const std::string& job) {
   const auto share = machine.report.shares.find(job);
   return share != machine.report.shares.end() && share->second.has_group;
@@ -221,10 +223,15 @@ std::optional<Demand> Job::demand_of_crew() const {
     if (has_use && crew_.count_staying() >= least_worth_growing_to()) return demand_to_grow();
     return std::nullopt;
   }
+  // Groups run beside a wide trunk too, so no long task starts again for them.
+  if (!is_narrow &&
+      current_->tally.longest_task_seconds >= (current_->signal.paused ? most_seconds_paused_for_task : 1))
+    return std::nullopt;
   return Demand{
       .reason = is_narrow ? "it has work for all its machines, besides its groups" : stopped_to_narrow,
       .patience = FinalCut::longest_patience / 3,
-      .forced = false};
+      .forced = false,
+      .awaits_tasks = !is_narrow};
 }
 
 // To a client, an attempt goes on although its trunk has moved, and it has all the machines of its crew.

@@ -178,6 +178,9 @@ std::optional<Demand> Job::demand() const {
   std::optional<Demand> departure = current_->departure;
   if (departure && crew_.is_vacating()) departure->delay = departure->patience.value_or(0s) / 2;
   if (crew_.is_vacating(Leave::hold)) return departure;
+  // A result that came during an earlier pause would not outlast the crew, so that pause ends first.
+  if (current_->tally.groups.withheld > 0 && leave_of_all() && !(departure && departure->forced))
+    return std::nullopt;
   const auto hold = record_.held ? std::optional(demand_for(Leave::hold, "it is held")) : std::nullopt;
   for (const std::optional<Demand>& each : {departure, current_->reallotment, hold}) {
     if (each && each->forced) return each;

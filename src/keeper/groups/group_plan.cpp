@@ -284,14 +284,18 @@ void GroupPlan::note_fetched(const std::string& id, bool fetched, Instant now) {
   drop(id);
 }
 
+bool GroupPlan::can_answer_with(const Group& group) const {
+  const std::vector<Bundle>& bundles = group.order.bundles;
+  return !wants_are_stale_ && group.stage == Stage::done && count_wanted(bundles) == bundles.size();
+}
+
 std::vector<GroupPlan::Answer> GroupPlan::take_answers() {
   std::vector<Answer> answers;
   for (auto& [id, group] : groups_) {
-    const std::vector<Bundle>& bundles = group.order.bundles;
-    if (wants_are_stale_ || group.stage != Stage::done || count_wanted(bundles) < bundles.size()) continue;
+    if (!can_answer_with(group)) continue;
     past_.groups.done += std::exchange(group.uncounted, 0);
     Answer& answer = answers.emplace_back(Answer{.result = group.order.result});
-    for (const Bundle& bundle : bundles)
+    for (const Bundle& bundle : group.order.bundles)
       answer.serials.push_back(wanted_.extract(bundle.key()).mapped().second.serial);
     group.commits_left = commits_to_keep_result;
     if (!std::exchange(group.order.is_given, true)) publish(group);
@@ -328,6 +332,7 @@ Tally GroupPlan::tally() const {
   GroupTally& groups = total.groups;
   for (const auto& [id, group] : groups_) {
     if (wanted_.contains(group.order.bundles.front().key())) groups.tasks += group.tasks();
+    if (can_answer_with(group)) ++groups.withheld;
     if (group.is_recovering) ++groups.recovering;
     if (group.stage != Stage::done && leave_of(group)) ++groups.vacating;
     if (group.stage != Stage::running) continue;
@@ -351,7 +356,7 @@ Tally GroupPlan::tally() const {
   groups.out = wanted_.size();
   groups.are_all_given = is_in_charge_ && !wants_are_stale_ && wanted_.empty();
   if (groups.running == 0 && groups.recovering > 0)
-    total.note = "its groups wait for a machine that can run them; last " + last_trouble_;
+    total.note = "its groups wait for a machine that can run them; last " + groups.last_trouble;
   return total;
 }
 

@@ -185,6 +185,7 @@ class GroupPlan {
   [[nodiscard]] std::size_t width_of(const Bundle& bundle) const;
   [[nodiscard]] std::size_t batch_size(const Hand& hand, std::size_t width) const;
   [[nodiscard]] Group& add_group(std::vector<Bundle> bundles, Instant now);
+  [[nodiscard]] bool can_answer_with(const Group& group) const;
   void drop(const std::string& id);
   [[nodiscard]] std::vector<GroupOrder> orders_for(const std::string& machine) const;
   [[nodiscard]] Hand& hand_of(const Group& group) { return hands_.at(group.order.machines.front()); }
@@ -252,7 +253,6 @@ class GroupPlan {
   std::map<std::string, HandedBack> handed_back_;  // by key
   std::ptrdiff_t failed_majority_ = 0;             // of the groups that have ended
   std::string failure_;
-  std::string last_trouble_;
   StuckWatch stuck_;
   std::set<std::uint32_t> killing_kinds_;  // that any group has found
   std::set<std::string> reported_tokens_;  // of the attempts that machines say they have

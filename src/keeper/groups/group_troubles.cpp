@@ -1,6 +1,7 @@
 // What follows when a group has lost a machine, or one of its machines reports trouble.
 #include <algorithm>
 
+#include "keeper/coordinator/history.hpp"
 #include "keeper/groups/group_plan.hpp"
 
 namespace troth::keeper {
@@ -87,7 +88,7 @@ void GroupPlan::judge(Group& group, RestartPolicy::Facts facts) {
 void GroupPlan::restart(Group& group, const std::string& why) {
   ++past_.groups.restarts;
   group.is_recovering = true;
-  last_trouble_ = why.substr(0, why.find('\n'));
+  past_.groups.last_trouble = brief_reason(why);
   stop(group);
 }
 

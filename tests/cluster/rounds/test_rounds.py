@@ -44,17 +44,49 @@ class RoundsTest(RoundsCase):
         self.end("busy")
         self.assertEqual((self.wait(job)["result"], self.repeats("early")), ("3", 0))
 
-    def test_a_result_that_comes_during_a_final_cut_reaches_the_next_dispatcher(self) -> None:
+    def end_group_during_final_cut(self) -> str:
         job = self.rounds("busy", "early2", is_wide=True)
         self.await_steps(1, "busy")
         self.await_steps(1, "early2")
-        self.begin("retire", "m0")
+        self.retiring = self.begin("retire", "m0")
         eventually("the trunk is paused", lambda: self.job(job)["waiting"].startswith("saving its work"))
         self.end("early2")
         eventually("the group has ended", lambda: self.job(job)["groups"]["running"] == 0)
+        return job
+
+    def test_a_result_that_comes_during_a_final_cut_reaches_the_next_dispatcher(self) -> None:
+        job = self.end_group_during_final_cut()
         before = self.repeats("early")
         self.end("busy")
         self.assertEqual((self.wait(job)["groups"]["done"], self.repeats("early")), (6, before))
+
+    def test_a_hold_saves_a_result_that_came_during_an_earlier_final_cut(self) -> None:
+        job = self.end_group_during_final_cut()
+        before = self.repeats("early")
+        holding = self.begin("hold", job)
+        eventually("the hold is recorded", lambda: self.job(job)["held"])
+        self.end("busy")
+        self.assertEqual((holding.wait(), self.retiring.wait()), (0, 0))
+        self.troth("resume", job)
+        self.assertEqual((self.wait(job)["groups"]["done"], self.repeats("early")), (6, before))
+
+
+class TrunksTest(RoundsCase):
+    def test_a_trunk_leaves_its_machines_to_its_groups_only_after_its_long_task(self) -> None:
+        job = self.rounds("passable", "busy", "early2")
+        self.await_steps(1, "busy")
+        self.await_steps(len(self.steps("early2")) + 400, "early2")
+        self.end("busy")
+        eventually("the trunk narrows", lambda: self.job(job)["groups"]["trunk_machines"] == 1)
+        self.end("early2")
+        self.assertEqual((self.wait(job)["result"], len(self.steps("busy"))), ("3", 2))
+
+    def test_the_history_says_why_a_group_started_again(self) -> None:
+        job = self.rounds("early2", is_wide=True)
+        self.await_steps(1, "early2")
+        os.kill(int(self.steps("early2")[0].process), signal.SIGKILL)
+        loss = eventually("it is noted", lambda: self.job(job)["history"][-1]["group_losses"][0])
+        self.assertRegex(loss.get("because", ""), r"^on m\d, .*(signal|SIGKILL|killed)")
 
     def test_a_group_makes_a_final_cut_on_a_machine_that_its_trunk_avoids(self) -> None:
         stages = ("early0", "early1", "early2")

@@ -26,9 +26,9 @@ future<long> stage(const std::string& name, long steps, long /*earlier*/) {
   return exists(folder / name) ? spawn<stage>(name, steps + 1, 0) : troth::ready(1L);
 }
 
-// A stage of one task, which no checkpoint can pass.
+// A stage of one task. No checkpoint can pass it, unless FOLDER/passable exists.
 long busy(long first) {
-  for (long index = 0; index < 70'000; ++index) (void)troth::ready(index);
+  for (long left = exists(folder / "passable") ? 0 : 70'000; left > 0; --left) (void)troth::ready(left);
   note("busy");
   while (exists(folder / "busy")) usleep(10'000);
   return first;
