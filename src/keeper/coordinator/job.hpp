@@ -177,7 +177,8 @@ class Job {
   // These are in job_group_figures.cpp.
   void note_groups(GroupTally latest);
   void note_saved_groups();  // by the cut that is being committed
-  [[nodiscard]] bool has_had_groups() const;
+  // Whether groups may have done work that the trunk's checkpoint lacks.
+  [[nodiscard]] bool has_unsaved_groups() const;
   [[nodiscard]] std::uint64_t count_tasks() const;  // that are finished and kept
   [[nodiscard]] Json group_figures() const;
   void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;

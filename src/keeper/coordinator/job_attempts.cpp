@@ -83,7 +83,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.machines = std::move(choice.machines);
   order.working = choice.working;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
-  order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_had_groups());
+  order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_unsaved_groups());
   if (crew_.wants_narrow_trunk())
     order.job_width = static_cast<std::uint32_t>(std::max<std::size_t>(crew_.count_staying(), 1));
   for (const std::string& name : order.machines)

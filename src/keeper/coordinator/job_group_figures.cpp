@@ -35,9 +35,10 @@ void Job::note_saved_groups() {
   record_.groups_saved = std::max(record_.groups_saved, has_all ? current_->groups_given : before);
 }
 
-bool Job::has_had_groups() const {
+bool Job::has_unsaved_groups() const {
   const GroupTally& all = record_.groups;
-  return all.out + all.done + all.checkpoints > 0;
+  // Earlier releases recorded neither the dispatcher nor how many were out.
+  return all.out > 0 || all.done > record_.groups_saved || (all.dispatcher.empty() && all.checkpoints > 0);
 }
 
 std::uint64_t Job::count_tasks() const {
@@ -46,7 +47,7 @@ std::uint64_t Job::count_tasks() const {
 
 Json Job::group_figures() const {
   const GroupTally& all = record_.groups;
-  if (!crew_.exists() && !has_had_groups() && all.handed_back == 0 && record_.ungrouped.empty())
+  if (!crew_.exists() && all.done + all.out + all.handed_back == 0 && record_.ungrouped.empty())
     return nullptr;
   return {{"done", all.done},
           {"left", all.out},

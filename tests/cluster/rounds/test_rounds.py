@@ -44,6 +44,15 @@ class RoundsTest(RoundsCase):
         self.end("busy")
         self.assertEqual((self.wait(job)["result"], self.repeats("early")), ("3", 0))
 
+    def test_a_job_that_is_left_one_machine_between_rounds_forms_no_more_groups(self) -> None:
+        job = self.rounds("between")
+        self.await_steps(1, "between")
+        self.troth("hold", job)
+        self.await_checkpoint(self.submit_held(options=("--priority", 5, "--machines", 2)))
+        self.end("between")
+        self.troth("resume", job)
+        self.assertEqual(self.wait(job)["groups"]["done"], 3)
+
     def end_group_during_final_cut(self) -> str:
         job = self.rounds("busy", "early2", is_wide=True)
         self.await_steps(1, "busy")
