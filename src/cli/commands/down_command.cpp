@@ -6,7 +6,7 @@
 
 #include "cli/commands/unlisted.hpp"
 #include "cli/options.hpp"
-#include "keeper/node/families.hpp"
+#include "folder/families.hpp"
 
 namespace troth::cli {
 

@@ -46,6 +46,8 @@ class FinalCut {
   std::optional<Instant> began_;
   Instant stops_at_ = Instant::max();
   std::int64_t settled_before_ = 0;
+  std::optional<std::int64_t> first_settled_;     // since it began
+  std::optional<std::int64_t> called_off_after_;  // what was settled when the last pause was called off
   bool paused_ = false;
 };
 

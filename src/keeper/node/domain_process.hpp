@@ -5,7 +5,7 @@
 #include <set>
 
 #include "control/loop.hpp"
-#include "keeper/node/families.hpp"
+#include "folder/families.hpp"
 
 namespace troth::keeper {
 

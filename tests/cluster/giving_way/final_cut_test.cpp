@@ -12,6 +12,20 @@ FinalCut::Facts running_at(Duration time, Duration at_stake = 1s) {
   return {.now = Instant() + time, .has_worked = true, .at_stake = at_stake + time, .settled_epoch = 4};
 }
 
+TEST(FinalCut, TheCutOfAPauseThatWasCalledOffIsNotFinal) {
+  const Demand demand;
+  FinalCut cut;
+  FinalCut::Facts facts{.has_worked = true, .settled_epoch = 4};
+  EXPECT_EQ(cut.decide(&demand, facts), FinalCut::Step::pause);
+  EXPECT_EQ(cut.decide(nullptr, facts), FinalCut::Step::go_on);
+  EXPECT_EQ(cut.decide(&demand, facts), FinalCut::Step::pause);
+  EXPECT_FALSE(cut.ends_with(5, 5));
+  facts.settled_epoch = 5;
+  EXPECT_EQ(cut.decide(&demand, facts), FinalCut::Step::pause);
+  EXPECT_FALSE(cut.ends_with(5, 5));
+  EXPECT_TRUE(cut.ends_with(6, 5));
+}
+
 TEST(FinalCut, OnlyACutThatBeganAfterThePauseEndsTheAttempt) {
   FinalCut cut;
   EXPECT_FALSE(cut.ends_with(4, -1));

@@ -1,4 +1,4 @@
-#include "keeper/node/families.hpp"
+#include "folder/families.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>
