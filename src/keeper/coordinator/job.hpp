@@ -237,6 +237,7 @@ class Job {
     bool groups_lost_work = false;   // in giving way
     double crew_silent_at = 0;       // of the first machine whose loss the dispatcher has yet to report
     std::uint64_t groups_given = 0;  // at least, by its last commit
+    unsigned pauses_ended = 0;
     Cuts cuts{began};
     std::optional<Ending> ending;
   };

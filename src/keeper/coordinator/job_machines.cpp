@@ -16,6 +16,7 @@ namespace {
 
 constexpr std::uint32_t max_attempts = 65535;
 constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
+constexpr unsigned most_pauses_ended = 3;            // for results, while more may come
 constexpr Duration shelter_retry = 2s;
 constexpr Duration shelter_reading_period = 6h;
 constexpr double most_seconds_between_frequent_losses = 60;
@@ -178,8 +179,9 @@ std::optional<Demand> Job::demand() const {
   std::optional<Demand> departure = current_->departure;
   if (departure && crew_.is_vacating()) departure->delay = departure->patience.value_or(0s) / 2;
   if (crew_.is_vacating(Leave::hold)) return departure;
-  // A result that came during an earlier pause would not outlast the crew, so that pause ends first.
-  if (current_->tally.groups.withheld > 0 && leave_of_all() && !(departure && departure->forced))
+  // A result that came during a pause would not outlast its machine and the root's, so that pause ends first.
+  const bool may_lose = leave_of_all() || (departure && current_->pauses_ended < most_pauses_ended);
+  if (current_->tally.groups.withheld > 0 && may_lose && !(departure && departure->forced))
     return std::nullopt;
   const auto hold = record_.held ? std::optional(demand_for(Leave::hold, "it is held")) : std::nullopt;
   for (const std::optional<Demand>& each : {departure, current_->reallotment, hold}) {
@@ -215,6 +217,7 @@ bool Job::gives_way() {
   const bool was_paused = current_->signal.paused;
   if (follow(current_->cuts.give_way(asked, facts, current_->signal), asked)) return true;
   if (current_->signal.paused != was_paused) publish(signal_prefix, current_->signal);
+  if (was_paused && !asked) ++current_->pauses_ended;
   if (!asked && !crew_.is_vacating()) current_->groups_lost_work = false;
   return false;
 }
