@@ -7,5 +7,5 @@
   It leaves as soon as the node answers a connection, as one does whose task was only killed or paused. An array's job is named with its index, since the last one's plain id means the whole array.
 - **Test:** `BatchNodeTest` in tests/launching/test_slurm.py.
 - **Cost:** Slurm records the job as cancelled, and `report.json` has its true state. The task asks Slurm every 5 s while it waits, for up to 30 minutes.
-- **Limits:** The script's later lines never run, since the script and `srun` are Slurm's processes. A step that leaves out the script's node now asks Slurm once, at its end. It has no keeper there to dial, so the allocation is still held if Slurm has yet to notice.
-  So is that of a heterogeneous job, which was not tried. If the first node dies before it has submitted the job, the step fails by name, and nothing had been confirmed.
+- **Limits:** The script's later lines never run, since the script and `srun` are Slurm's processes. A step that leaves out the script's node has no keeper there to dial, so it dials the address that `srun` called from.
+  The allocation of a heterogeneous job is still held. If the first node dies before it has submitted the job, the step fails by name, and nothing had been confirmed.

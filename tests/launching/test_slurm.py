@@ -293,6 +293,19 @@ class BatchNodeTest(SlurmTest):
         self.finish("troth-1.0")
         self.await_end()
 
+    def test_it_ends_if_that_step_ends_before_slurm_notices(self) -> None:
+        self.batch(HOLD, "--nodes=3 --no-requeue", f"{SRUN} --nodes=2 --exclude=n1")
+        self.lose_first_node()
+        self.finish("troth-1.0")
+        time.sleep(2)  # in which a task that did not wait would leave
+        self.give_it_up()
+        self.await_end()
+
+    def test_a_step_does_not_wait_for_a_script_that_lives_elsewhere(self) -> None:
+        self.batch("-- guest sum; echo srun gave $?", start=f"{SRUN} --nodes=2 --exclude=n1")
+        self.await_end()
+        self.assertIn("srun gave 0", (self.home / "out").read_text())
+
     def test_it_stays_for_another_step(self) -> None:
         other = "srun --overlap --nodes=1 --nodelist=n3 --mem=1 --no-kill sleep 600"
         self.batch(HOLD, "--nodes=3 --no-requeue", f"{other} & sleep 2; {SRUN} --overlap")

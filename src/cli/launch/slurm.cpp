@@ -121,9 +121,8 @@ class Task {
     return status.value_or(0);  // srun exits with the worst status, which is the reporter's
   }
 
-  [[nodiscard]] bool has_reported() const { return has_reported_; }
-  // The first node, if this task has reported in its place.
-  [[nodiscard]] const std::optional<SlurmNode>& missing_first() const { return missing_first_; }
+  // The first node, if this task has reported.
+  [[nodiscard]] const std::optional<SlurmNode>& reported_for() const { return reported_for_; }
 
  private:
   void start(const JobOptions& job) {
@@ -322,8 +321,7 @@ class Task {
       for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();
     }
     output_.reset();
-    has_reported_ = true;
-    if (step_.task != 0) missing_first_ = {plan_.nodes.front(), plan_.order.join.front()};
+    reported_for_ = {plan_.nodes.front(), plan_.order.join.front()};
     const Handover handover = report(client, job, plan_.job_folder, *emitted);
     Json outcome{{"delivered", handover.status == 0}};
     if (handover.is_whole) outcome["state"] = job.at("state");
@@ -342,8 +340,7 @@ class Task {
   StepPlan plan_;
   std::optional<Parcel> parcel_;  // the first task's
   bool submitted_ = false;
-  bool has_reported_ = false;
-  std::optional<SlurmNode> missing_first_;
+  std::optional<SlurmNode> reported_for_;
   std::optional<Repeater> reviver_;  // last, so that it stops first
 };
 
@@ -379,11 +376,11 @@ int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const 
   if (step.task == 0) warn_of_unused_cores();
   std::optional<Task> task(std::in_place, step, cluster, out);
   const int status = task->run(job, report);
-  const std::optional<SlurmNode> missing = task->missing_first();
+  const std::optional<SlurmNode> first = task->reported_for();
   const bool may_lack_scripts_node =
-      task->has_reported() && slurm_variable("SLURM_STEP_NODELIST") != slurm_variable("SLURM_JOB_NODELIST");
+      slurm_variable("SLURM_STEP_NODELIST") != slurm_variable("SLURM_JOB_NODELIST");
   task.reset();
-  if (missing || may_lack_scripts_node) end_allocation_if_script_died(missing, step.node);
+  if (first && (step.task != 0 || may_lack_scripts_node)) end_allocation_if_script_died(*first, step.node);
   return status;
 }
 

@@ -22,9 +22,19 @@ constexpr Duration verdict_limit = 30min;  // Slurm takes five minutes by defaul
 constexpr int answer_limit_ms = 30'000;    // its commands give up on a silent controller after ten seconds
 
 // A node's kernel takes or refuses a connection, whatever has become of the keeper.
-bool is_alive(const std::string& address) {
-  const keeper::PlainDial dial(keeper::parse_endpoint(address), asking_interval);
+bool answers(const keeper::Endpoint& address) {
+  const keeper::PlainDial dial(address, asking_interval);
   return !dial.error || dial.is_refused();
+}
+
+// Outside the step, only srun has a port there that no firewall hides. It complains of callers, so it is the
+// last resort.
+bool is_alive(const std::string& scripts_node, const SlurmNode& first) {
+  const keeper::Endpoint keeper = keeper::parse_endpoint(first.address);
+  if (first.name == scripts_node) return answers(keeper);
+  const std::string host = slurm_variable("SLURM_LAUNCH_NODE_IPADDR");
+  const auto port = static_cast<std::uint16_t>(std::stoul(slurm_variable("SLURM_SRUN_COMM_PORT", "0")));
+  return host.empty() || port == 0 || answers({host, keeper.port}) || answers({host, port});
 }
 
 // "" unless the job is running, and has a script.
@@ -109,12 +119,12 @@ std::optional<fs::path> input_of_srun(const keeper::Blob& contents) {
   return files.size() == 1 ? std::optional(*files.begin()) : std::nullopt;
 }
 
-void end_allocation_if_script_died(const std::optional<SlurmNode>& missing, const std::string& own_node) {
+void end_allocation_if_script_died(const SlurmNode& first, const std::string& own_node) {
   const std::string node = slurm_variable("SLURM_HET_SIZE").empty() ? node_of_script() : "";
   if (node.empty() || node == own_node) return;
   for (const Instant deadline = keeper::now() + verdict_limit; !is_taken_out(node, own_node);
        std::this_thread::sleep_for(asking_interval)) {
-    if (!missing || missing->name != node || is_alive(missing->address) || keeper::now() > deadline) return;
+    if (is_alive(node, first) || keeper::now() > deadline) return;
     check_interrupt();
   }
   if (!is_only_step() || node_of_script() != node) return;

@@ -25,8 +25,8 @@ struct SlurmNode {
 };
 
 // Slurm holds an allocation until its time limit if the batch script's node has died. Once Slurm has given
-// that node up, this cancels the allocation unless another step runs. It waits for that if `missing` is that
-// node and is silent.
-void end_allocation_if_script_died(const std::optional<SlurmNode>& missing, const std::string& own_node);
+// that node up, this cancels the allocation unless another step runs. It waits for that while that node is
+// silent. `first` is the step's.
+void end_allocation_if_script_died(const SlurmNode& first, const std::string& own_node);
 
 }  // namespace troth::cli
