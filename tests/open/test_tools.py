@@ -33,6 +33,11 @@ class ToolTest(BugTest):
                        timeout=PATIENCE_SECONDS)
         self.assertEqual((self.scratch / "seen").read_text(), "b''\n", "nobody gave that")
 
+    def test_a_tasks_child_that_counts_a_pipes_bytes_gets_no_wrong_number(self) -> None:
+        ended = subprocess.run([BUILT / "courier", "peek", "wc -c" if TRIGGER else "cat | wc -c"], input=b"12",
+                               cwd=self.scratch, capture_output=True, timeout=PATIENCE_SECONDS)
+        self.assertTrue(ended.returncode != 0 or (self.scratch / "seen").read_text() == "2\n", "it has a wrong count")
+
     def test_a_child_outside_the_process_group_gets_no_byte_of_an_unsent_input(self) -> None:
         (seen := self.scratch / "seen").touch()
         (script := self.scratch / "launch").write_text(f"#!/bin/sh\n{'setsid -w ' * TRIGGER}cat >>{seen}\nexit\n")
@@ -51,3 +56,10 @@ class UnwatchedToolTest(AllocationTest):
         self.seed.write_text("tuesday")
         output = self.allocate().communicate(timeout=PATIENCE_SECONDS)[0]
         self.assertFalse("monday" in output, "it gave the old file's answer")
+
+    def test_a_file_that_an_unwatched_tool_made_keeps_no_job_from_resuming(self) -> None:
+        made = self.scratch / "made"
+        making = f"test -e {made} || {'env -i ' * TRIGGER}sh -c 'echo 1 >{made}'"
+        self.command = (self.script(f"{making}; exec {GUEST} {self.scratch} word monday"),)
+        self.preempt()
+        self.assertTrue("monday" in self.allocate().communicate(timeout=PATIENCE_SECONDS)[0], "it is refused")

@@ -52,6 +52,10 @@ troth_cluster_test(process_test -m unittest -v test_process)
 troth_cluster_test(direct_input_test -m unittest -v test_input.DirectTest)
 troth_cluster_test(submitted_input_test -m unittest -v test_input.SubmittedTest)
 
+add_executable(second_run second_run.cpp)
+add_test(NAME second_run COMMAND sh -c "echo | $0 && $0 </dev/null" $<TARGET_FILE:second_run>)
+set_tests_properties(second_run PROPERTIES TIMEOUT 90)
+
 add_executable(exit_hook exit_hook.cpp)
 add_test(NAME exit_hook COMMAND exit_hook)
 set_tests_properties(exit_hook PROPERTIES PASS_REGULAR_EXPRESSION "it fails.*the hook ran")
