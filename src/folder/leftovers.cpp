@@ -97,9 +97,14 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
   return stray;
 }
 
+// Readers take it too, since on a full disk a writer blanks the file that it has replaced.
+std::recursive_mutex& deletions_mutex() {
+  static std::recursive_mutex mutex;
+  return mutex;
+}
+
 void change_deletions(const fs::path& dir, const std::function<void(Deletions&)>& change) {
-  static std::mutex one_writer;
-  const std::lock_guard lock(one_writer);
+  const std::lock_guard lock(deletions_mutex());
   Deletions all = read_deletions(dir / deletions_file);
   const Json before = all;
   change(all);
@@ -294,6 +299,7 @@ void drop_idle_marks(const fs::path& dir, const std::set<std::string>& wanted) {
 }
 
 Deletions read_deletions(const fs::path& file) {
+  const std::lock_guard lock(deletions_mutex());
   const Json noted = read_checked(file);
   return noted.is_null() ? Deletions() : noted.get<Deletions>();
 }
