@@ -2,6 +2,7 @@
 
 import os
 import pathlib
+import shutil
 import signal
 import subprocess
 from typing import Any
@@ -78,6 +79,10 @@ class ResumingCase(CourierCase):
         run.send_signal(how)
         self.end_of(run)
         eventually("nothing of it is left", lambda: not self.processes())
+
+    def forget_used_files(self) -> None:
+        for notes in list(self.scratch.glob("saved/*/*/files")):
+            shutil.rmtree(notes)
 
     def await_text(self, file: str, text: str, run: "subprocess.Popen[str]") -> None:
         eventually(f"{file} has {text}", lambda: run.poll() is not None or (self.out / file).read_text() == text)

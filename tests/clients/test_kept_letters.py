@@ -70,6 +70,8 @@ class ResumeTest(ResumingCase):
         self.stop_after("x", self.start_run(*job)[0])
         shutil.copy(COURIER.parent / "seed_2/libseed.so", library)
         self.assertIn("libseed.so has changed", self.execute(TROTH, "run", *SMALL, *job).stderr)
+        self.forget_used_files()
+        self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
 
     def test_a_resumed_run_that_fails_leaves_its_messages(self) -> None:
         steps = ("x=first", "go", "x=second")

@@ -21,6 +21,8 @@ class OnePastTest(ResumingCase):
             refused = self.execute(TROTH, "run", *SMALL, *job)
             self.assertEqual(refused.returncode, 1)
             self.assertIn(f"{library} has changed", refused.stderr)
+        self.forget_used_files()
+        self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
 
     def test_on_other_processors_it_keeps_its_messages_and_emits_anew(self) -> None:
         self.environment |= {"TROTH_KEEPER_ENV": "GLIBC_TUNABLES,BITS", "BITS": "fused"}

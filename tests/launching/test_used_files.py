@@ -49,6 +49,10 @@ class UsedFilesTest(AllocationTest):
         self.preempt(signal.SIGKILL)  # most likely before it is hashed
         give("2")
         self.assert_refused(str(self.seed), "changed")
+        eventually("nothing runs", lambda: not self.processes())
+        for hashes in list(self.scratch.glob("saved/*/*/files/hashes-*")):
+            hashes.unlink()
+        self.assert_refused("seed may have changed")
 
     def test_a_file_that_a_tool_or_the_jobs_script_has_read(self) -> None:
         for how, words in (("tool", "'cat data/seed'"), ("tool", "'setsid -w sed 1q <data/seed'"),

@@ -177,6 +177,14 @@ class FuturesTest(ClientTest):
         gc.collect()
         eventually("its folder has gone", lambda: os.listdir(self.scratch / "tmp") == [])
 
+    def test_a_folder_whose_results_are_saved_goes_at_once(self):
+        with troth.Cluster(workers=1) as cluster:
+            cluster.submit(ECHO, "files", np.eye(3)).result().save(self.scratch / "saved")
+        eventually("nothing runs", lambda: not self.processes())
+        del cluster
+        gc.collect()
+        self.assertEqual(os.listdir(self.scratch / "tmp"), [])
+
     def test_a_joined_cluster_and_its_jobs_go_on(self):
         self.up()
         with self.assertRaises(ZeroDivisionError), troth.Cluster.join(self.dir) as cluster:

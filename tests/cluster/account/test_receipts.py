@@ -40,8 +40,8 @@ class ReceiptTest(LostHoldersCase):
         self.assert_refused(name, "forget", "--dir", self.dir, *holders)
         self.troth("up")
         eventually("it is listed", lambda: self.states()[name] == "done")
-        self.troth("result", name, "--out", self.out)
-        self.assertEqual(set(self.written()), {"note", "result"})
+        self.assertEqual(self.troth("result", name, "--out", self.out), "written\n")
+        self.assertEqual(self.written(), {"note": b"text", "result": b""})
 
 
 if __name__ == "__main__":

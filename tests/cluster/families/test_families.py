@@ -41,7 +41,7 @@ class FamiliesTest(ClusterTest):
         _, child = self.start_child("timeout 300")
         self.kill_keeper()
         self.troth("down")
-        self.assertTrue(select.select([child], [], [], 30)[0])
+        self.assertTrue(select.select([child], [], [], 1)[0])
 
     def test_another_folders_keeper_does_not(self) -> None:
         _, child = self.start_child("setsid --wait")
