@@ -60,9 +60,11 @@ Lineage lineage_in(const Files& files) {
   const std::string& text = files.at(lineage_file);
   Lineage lineage;
   std::istringstream(text) >> lineage.cluster_id >> lineage.generation;
-  if ((text != checked_text(lineage) &&
-       text != fmt::format("{} {}\n", lineage.cluster_id, lineage.generation)) ||
-      lineage.cluster_id.size() != id_digits ||
+  // A checksum may have only decimal digits, and one changed bit makes a 0 of the space before it.
+  constexpr std::uint64_t least_with_a_checksum = 10'000'000'000'000'000;
+  const bool is_unchecked = lineage.generation < least_with_a_checksum &&
+                            text == fmt::format("{} {}\n", lineage.cluster_id, lineage.generation);
+  if ((text != checked_text(lineage) && !is_unchecked) || lineage.cluster_id.size() != id_digits ||
       lineage.cluster_id.find_first_not_of("0123456789abcdef") != std::string::npos) {
     throw std::runtime_error("their lineage is damaged");
   }

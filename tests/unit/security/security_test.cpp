@@ -139,6 +139,11 @@ TEST_F(Security, EveryChangedBitOfTheLineageIsFoundAndMended) {
   EXPECT_EQ(Credentials::unpack(packed, ours.folder()).pack(), packed);
 }
 
+TEST_F(Security, AChecksumOfDecimalDigitsIsNotTakenForPartOfTheGeneration) {
+  replace_whole_file(ours.folder() / "lineage", "7908e266125ba380 108247402631557692\n");
+  EXPECT_NE(complaint_on_load().find("lineage is damaged"), std::string::npos);
+}
+
 TEST_F(Security, ALineageWithoutAChecksumStillOpens) {
   replace_whole_file(ours.folder() / "lineage", "0123456789abcdef 12\n");
   EXPECT_EQ(Credentials::load(ours.folder()).cluster_id(), "0123456789abcdef");
