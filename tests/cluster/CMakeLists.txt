@@ -2,6 +2,7 @@ troth_test(keeper_test UNSANITIZED SOURCES addresses_test.cpp job_environment_te
            sampler_test.cpp stored_job_test.cpp
            LIBRARIES troth_keeper)
 troth_test(group_plan_test UNSANITIZED SOURCES group_plan_test.cpp LIBRARIES troth_keeper)
+troth_test(deletions_test UNSANITIZED SOURCES deletions_test.cpp LIBRARIES troth_keeper)
 
 foreach(program IN ITEMS hoarder late_reader loners places replayer)
   add_executable(${program} ${program}.cpp)

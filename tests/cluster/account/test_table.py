@@ -97,6 +97,12 @@ class Kind(NamedTuple):
     files: str = ""  # in a machine's folder, if it outlasts its processes
     start: bytes = b""  # by which those are told from the other files of their job
 
+    def files_in(self, folder: pathlib.Path) -> dict[pathlib.Path, bytes]:
+        matched = {file: file.read_bytes() for file in folder.glob(self.files)}
+        found = {file: contents for file, contents in matched.items() if contents and contents.startswith(self.start)}
+        assert found, f"{folder} has no {self.files}"
+        return found
+
 
 # In the order in which they are made, since the last two take every machine.
 KINDS = {
@@ -177,9 +183,8 @@ class LossTest(Stocked):
         damaged = self.status()["coordinator"]
         (sound,) = {"m0", "m1"} - {damaged}
         for kind in on_disk:
-            for file in self.folder(damaged).glob(kind.files):
-                if file.read_bytes().startswith(kind.start):
-                    decay(file)
+            for file in kind.files_in(self.folder(damaged)):
+                decay(file)
         self.kill_machines(sound)
         eventually("it is down", lambda: self.machine(sound)["state"] == "down")
         self.assert_refused(f"of {len(on_disk)} jobs", "forget", "--dir", self.dir, sound)
@@ -198,10 +203,9 @@ class UpkeepTest(Stocked):
         def damage() -> None:
             sound = {}
             for kind in filter(lambda kind: kind.files, KINDS.values()):
-                for file in self.folder("m0").glob(kind.files):
-                    if (contents := file.read_bytes()) and contents.startswith(kind.start):
-                        decay(file)
-                        sound[file] = contents
+                sound.update(kind.files_in(self.folder("m0")))
+            for file in sound:
+                decay(file)
             # Checkpoints are read only every few hours, or before a holder goes.
             kept = {file.name: contents for file, contents in sound.items() if file.match("kept/*/*")}
             for file in sound:
