@@ -54,9 +54,9 @@ void peek(const std::string& way) {
     std::string bytes(input.st_size, ' ');
     seen << bytes.substr(0, std::fread(bytes.data(), 1, bytes.size(), stdin));
   }
+  const bool is_command = way == "cat" || way.find(' ') != std::string::npos;
   // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-  if ((way.starts_with("cat") || way.starts_with('/')) && std::system((way + " >seen").c_str()) != 0)
-    throw std::runtime_error(way);
+  if (is_command && std::system((way + " >seen").c_str()) != 0) throw std::runtime_error(way);
 }
 
 bool use_copy() {

@@ -69,5 +69,22 @@ class DecoyTest(CourierCase):
                         self.assertEqual(ended.returncode, 1)
                         self.assertIn("was read after troth::run had begun", ended.stderr)
 
+    def test_a_tasks_child_that_measures_the_input_gets_no_wrong_number(self) -> None:
+        (self.scratch / "numbers").write_text("12")
+        (self.scratch / "large").write_text("1" * 100_000)
+        (self.scratch / "end.py").write_text("import os; print(os.lseek(0, 0, os.SEEK_END))")
+        for tool in ("wc -c", "/usr/bin/python3 end.py"):
+            for form in ("cat numbers | {}", "{} <large"):
+                with self.subTest(tool=tool, form=form):
+                    ended = self.execute("sh", "-c", form.format(f"{COURIER} peek '{tool}'"))
+                    self.assertEqual(ended.returncode, 1)
+                    self.assertIn("was read after troth::run had begun", ended.stderr)
+            self.execute("sh", "-c", f"{COURIER} peek '{tool}' <numbers")
+            self.assertEqual((self.scratch / "seen").read_text(), "2\n")
+
+    def test_a_tasks_child_may_look_at_what_it_inherits(self) -> None:
+        for tool in ("/usr/bin/python3 -c pass", "bash -c '(true)'", "perl -e 'system q(true)'", "awk 'BEGIN {}'"):
+            self.assert_gives("", self.execute(COURIER, "peek", tool, input="1"))
+
     def test_a_task_may_start_another_troth_program(self) -> None:
         self.assert_gives("", self.execute(COURIER, "peek", f"{COURIER} script", input="1"))

@@ -33,10 +33,12 @@ class ToolTest(BugTest):
                        timeout=PATIENCE_SECONDS)
         self.assertEqual((self.scratch / "seen").read_text(), "b''\n", "nobody gave that")
 
-    def test_a_tasks_child_that_counts_a_pipes_bytes_gets_no_wrong_number(self) -> None:
-        ended = subprocess.run([BUILT / "courier", "peek", "wc -c" if TRIGGER else "cat | wc -c"], input=b"12",
-                               cwd=self.scratch, capture_output=True, timeout=PATIENCE_SECONDS)
-        self.assertTrue(ended.returncode != 0 or (self.scratch / "seen").read_text() == "2\n", "it has a wrong count")
+    def test_a_tasks_child_that_trusts_a_pipes_size_gives_no_wrong_answer(self) -> None:
+        (self.scratch / "same").write_text("12")
+        tool = f"cmp {'-s' * TRIGGER} - same; echo $?"
+        ended = subprocess.run([BUILT / "courier", "peek", tool], input=b"12", cwd=self.scratch, capture_output=True,
+                               timeout=PATIENCE_SECONDS)
+        self.assertNotEqual((ended.returncode, (self.scratch / "seen").read_text()), (0, "1\n"), "it says they differ")
 
     def test_a_child_outside_the_process_group_gets_no_byte_of_an_unsent_input(self) -> None:
         (seen := self.scratch / "seen").touch()

@@ -31,7 +31,8 @@ bool is_hollow(int descriptor) {
 
 // A read at the end leaves the mark all the same.
 ssize_t guarded_pread(int descriptor, void* room, std::size_t bytes, off_t offset) {
-  return library_pread(descriptor, room, bytes, offset == 0 && is_hollow(descriptor) ? 1 : offset);
+  const bool meets_zeros = offset < hollow_decoy_bytes && is_hollow(descriptor);
+  return library_pread(descriptor, room, bytes, meets_zeros ? hollow_decoy_bytes : offset);
 }
 
 void* guarded_mmap(void* address, std::size_t bytes, int access, int kind, int descriptor,
@@ -39,7 +40,7 @@ void* guarded_mmap(void* address, std::size_t bytes, int access, int kind, int d
   if ((kind & MAP_ANONYMOUS) != 0 || !is_hollow(descriptor))
     return library_mmap(address, bytes, access, kind, descriptor, offset);
   char unused = 0;
-  library_pread(descriptor, &unused, 1, 1);
+  library_pread(descriptor, &unused, 1, hollow_decoy_bytes);
   errno = ENODEV;  // as for a pipe
   return MAP_FAILED;
 }
@@ -55,7 +56,7 @@ void hide_byte_of_decoy(int decoy, const std::vector<int>& descriptors) {
 }
 
 bool pass_byte_of_decoy(int descriptor) {
-  return is_hollow(descriptor) && syscall(SYS_lseek, descriptor, off_t{1}, SEEK_SET) == 1;
+  return is_hollow(descriptor) && syscall(SYS_lseek, descriptor, hollow_decoy_bytes, SEEK_SET) > 0;
 }
 
 }  // namespace troth::runtime

@@ -100,7 +100,7 @@ bool InputDecoy::copy_whole() const {
 
 // It must have a size, or a program that asks for that would read nothing, and so leave no mark.
 void InputDecoy::stand_for_stream() {
-  checked(ftruncate(decoy_, 1));
+  checked(ftruncate(decoy_, hollow_decoy_bytes));
   // Only a description that open() has made can have a lease, which holds up any later open().
   has_lease_ = open_again(decoy_) && fcntl(decoy_, F_SETLEASE, F_WRLCK) == 0;
   fcntl(decoy_, F_SETOWN, 0);  // so that nobody gets SIGIO for that
@@ -153,7 +153,9 @@ bool InputDecoy::was_read() const {
     return true;
   }
   struct stat file {};
-  return fstat(decoy_, &file) == 0 && file.st_atime != 0;
+  if (fstat(decoy_, &file) != 0) return false;
+  // A seek in a hollow one tells of a size that the input does not have.
+  return file.st_atime != 0 || (!is_whole_ && syscall(SYS_lseek, decoy_, off_t{0}, SEEK_CUR) != past_the_end);
 }
 
 bool InputDecoy::finds_read_under_way() const {

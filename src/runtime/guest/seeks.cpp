@@ -95,7 +95,7 @@ int seek_stream(std::FILE* stream, off_t offset, int whence) {
 off_t seek_alone(int descriptor, off_t offset, int whence) {
   if (may_part(descriptor, offset, whence) && !take_own_place(descriptor, offset, whence)) return -1;
   const off_t place = seek(descriptor, offset, whence);
-  if (place == 0) pass_byte_of_decoy(descriptor);
+  if (place >= 0 && place < hollow_decoy_bytes) pass_byte_of_decoy(descriptor);
   return place;
 }
 
