@@ -26,7 +26,10 @@ The tests are tests/launching/test_used_files.py and test_static.py. Only a job 
 |---|---|
 | Files of a tool that is static, setuid, under ThreadSanitizer or not built on glibc, or that is started with `LD_PRELOAD` cleared; files that a raw system call opens | Only the kernel sees them. A seccomp listener stops setuid programs and lets signals interrupt `stat`, `ptrace` shuts out debuggers, and fanotify needs root. Each would harm correct jobs. |
 | Files of any tool, if the keeper's folder has a space or colon in its path | `LD_PRELOAD` has no way to quote |
-| An empty file or a folder that has come; a new file in a folder that the job has only listed | A job that waits for a sign makes the same calls as one whose answer depends on it. Python lists the folder that gets each allocation's Slurm log. |
-| An edit during a run, to a file that the job had opened for writing too | The job's own write leaves the same file |
+| An empty file or folder that has come | A job that waits for a sign makes the same calls as one whose answer depends on it, and to refuse the first would break programs that 0.3.0 ran |
+| A new file in a listed folder that is `run`'s working folder, its log's or a temporary one | Python lists the folder that gets each allocation's Slurm log, and other jobs' results |
+| A new file in a listed folder, if it came during a run | It may be the output of a tool that is not watched |
+| A file of which the job took only the size or time | `stat` is also how a program asks whether a log exists |
+| An edit during a run, to a file that the job had opened for writing too; within 30 s of a SIGKILL, if it had opened it only to write; at any time, once it has written or touched it | The job's own write leaves the same file. Writes by `stdio` or through a mapping pass no function that can be replaced, inotify names no process, and a lease would hold up the job's own opens. |
 
 `LD_AUDIT` was weighed in place of `LD_PRELOAD`, and not built: it makes the loader fix the room for thread-local variables before it knows the program's libraries.

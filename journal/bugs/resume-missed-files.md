@@ -11,6 +11,4 @@
 - **What failed.** The library first needed one symbol of libstdc++, for `substr`, which a shell lacks. It crashed a tool that had Clang's ThreadSanitizer.
   A short run ended before its large file was hashed, so `run` now takes up to 2 s for that as it leaves.
   A model testing the runtime crashed a tool whose own preloaded library replaced `read`, so this one now makes its system calls itself.
-- **Left**, by the same model. A program with GCC's static ThreadSanitizer, or its AddressSanitizer and its own `__asan_default_options`, does not start, and a note can kill a tool under `ulimit -f`.
-  A resume is refused needlessly for a file that an unwatched tool made, after a tool has swapped folders, or after one has run out of descriptors.
-  A library that a tool opens with `dlopen` is not noted, nor a file that is only given to `stat`, as Python's sources are beside their cache.
+- **Later**, models found [more that it missed](resume-missed-links-and-listings.md), and [tools that it harmed](watcher-harmed-tools.md).

@@ -18,20 +18,27 @@ namespace troth::launch {
 inline constexpr const char* file_notes_variable = "TROTH_FILE_NOTES";
 // A file in that folder, made as the run began.
 inline constexpr const char* start_of_run_file = "began";
+// It is preloaded, and writes the notes. No release counts one with such a name as part of a machine's
+// identity.
+inline constexpr std::string_view watching_library = "ld-troth-notes.so";
 
 // Its absolute path follows it.
 struct FileNote {
   enum class Kind : std::uint32_t {
     read = 1,
-    changed,     // or removed, by the job itself
+    changed,     // by the job itself
     missing,     // it looked for one there
     listed,      // a folder
-    seen,        // a library in such a folder, or a file that had been missing
+    seen,        // a library in such a folder, a file that had been missing, or a folder that it made
     checkpoint,  // one may now rest on the earlier notes
     gap,         // a note could not be written
-    writable,    // it was read through a descriptor that can write too
+    writable,    // the job had the means to write it
     read_young,  // it was made or changed during the run, so it may be a scratch file
     hashed,      // later, since it was too large for that when it was read
+    replaced,    // the job made, renamed or removed this name, which may be a link's
+    appendable,  // writable, through a descriptor that can only write
+    alias,       // the path is followed by a zero, and where it led
+    names,       // a listed folder's path is followed by some of its names, each after a zero
   };
 
   Kind kind = Kind::read;

@@ -48,7 +48,8 @@ foreach(guest IN LISTS guests)
   set_target_properties(${guest} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite blas copies doctor drafts plugins resume run_upkeep ssh ssh_losses ssh_refusals surroundings used_files)
+foreach(suite blas copies doctor drafts hidden_uses plugins resume run_upkeep ssh ssh_losses ssh_refusals surroundings
+              used_files watched_tools)
   troth_cluster_test(launching_${suite}_test -m unittest -v test_${suite})
 endforeach()
 if(NOT TROTH_SANITIZE)

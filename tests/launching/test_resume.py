@@ -63,6 +63,15 @@ class AllocationTest(ClusterTest):
         eventually("it commits", lambda: self.commits() - before)
         return job
 
+    def await_new_checkpoint(self, commit: pathlib.Path) -> None:
+        commits: set[bytes] = set()
+
+        def has_new_checkpoint() -> bool:
+            commits.add(commit.read_bytes())
+            return len(commits) > 2  # the second may have begun already
+
+        eventually("it commits again", has_new_checkpoint)
+
     def preempt(self, how: signal.Signals = signal.SIGTERM) -> None:
         job = self.start()
         job.send_signal(how)

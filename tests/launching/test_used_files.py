@@ -143,14 +143,7 @@ class UsedFilesTest(AllocationTest):
         self.use("own", self.data)
         job = self.start()
         eventually("it has changed them all", lambda: not (self.data / "ticket").exists())
-        (commit,) = self.commits()
-        commits: set[bytes] = set()
-
-        def has_new_checkpoint() -> bool:
-            commits.add(commit.read_bytes())
-            return len(commits) > 2  # the second may have begun before the changes
-
-        eventually("it commits again", has_new_checkpoint)
+        self.await_new_checkpoint(*self.commits())
         job.kill()
         job.communicate(timeout=PATIENCE_SECONDS)
         self.release()

@@ -226,13 +226,12 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job)
   auto [abandoned, running] = runs_beside(own);
   const auto [earlier, identity] = choose_past(abandoned);
   std::vector<Holding> holdings;
-  bool has_emitted = false;
-  for (const fs::path& run : earlier) {
-    if (!has_work(run)) continue;
-    require_same_files(run);
-    inherit_file_notes(run, own);
-    has_emitted = has_emitted || fs::exists(keeper::emitters_file(run));
-  }
+  std::vector<fs::path> with_work;
+  std::ranges::copy_if(earlier, std::back_inserter(with_work), has_work);
+  require_same_files(with_work);
+  inherit_file_notes(with_work, own);
+  const bool has_emitted = std::ranges::any_of(
+      with_work, [](const fs::path& run) { return fs::exists(keeper::emitters_file(run)); });
   if (has_emitted) replace_whole_file(keeper::emitters_file(own), identity);
   // The letters come first, so that a run with any part has them all. Only from the root can a lost one be
   // emitted again, or be sent with other bytes.
@@ -303,7 +302,7 @@ LastingCheckpoints::LastingCheckpoints(fs::path folder) : folder_(std::move(fold
 LastingCheckpoints::~LastingCheckpoints() {
   if (pulse_) {
     pulse_.reset();
-    note_life(folder_);
+    note_life(folder_, true);
     if (!ending_.empty()) end_of_hashing_.request_stop();
     const Repeater limit(pulse_interval, [this] { end_of_hashing_.request_stop(); });
     hashing_.reset();
@@ -368,7 +367,7 @@ void LastingCheckpoints::adopt(Parcel& parcel) {
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
   keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
   hash_large_files_ = hasher_of_large_files(folder_, end_of_hashing_.get_token());
-  pulse_.emplace(pulse_interval, [this] { note_life(folder_); });
+  pulse_.emplace(pulse_interval, [this] { note_life(folder_, false); });
   hashing_.emplace(pulse_interval, std::ref(hash_large_files_));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();

@@ -16,62 +16,156 @@ namespace troth::cli {
 namespace {
 
 using launch::FileNote;
+using Kind = FileNote::Kind;
 
 constexpr std::string_view life_prefix = "life-";
+constexpr std::string_view hashes_prefix = "hashes-";
+constexpr std::string_view inherited_prefix = "run-";
 
 fs::path file_notes_of(const fs::path& run) { return run / "files"; }
+
+// Each once, by a name that says which run wrote it.
+std::map<std::string, fs::path> notes_of(const std::vector<fs::path>& runs) {
+  std::map<std::string, fs::path> found;
+  for (const fs::path& run : runs) {
+    for (const fs::path& notes : keeper::read_folder(file_notes_of(run))) {
+      std::string name = notes.filename();
+      if (name == launch::start_of_run_file || notes.has_extension()) continue;
+      if (!name.starts_with(life_prefix) && !name.starts_with(hashes_prefix) &&
+          !name.starts_with(inherited_prefix))
+        name = fmt::format("{}{}-{}", inherited_prefix, name, run.filename().string());
+      if (name.ends_with(run.filename().native()) || !found.contains(name)) found[name] = notes;
+    }
+  }
+  return found;
+}
+
+fs::path resolved(const fs::path& path) {
+  std::error_code problem;
+  const fs::path whole = fs::weakly_canonical(path, problem);
+  return problem ? path : whole.has_filename() ? whole : whole.parent_path();
+}
+
+// Of a link itself, if it is one.
+fs::path own_name(const fs::path& path) {
+  const fs::path name = path.has_filename() ? path : path.parent_path();
+  return resolved(name.parent_path()) / name.filename();
+}
+
+// 0 if there is no such file.
+std::int64_t time_of_change(const fs::path& path) {
+  struct stat file {};
+  return ::lstat(path.c_str(), &file) == 0 ? launch::nanoseconds_of(file.st_ctim) : 0;
+}
+
+struct Life {
+  std::int64_t from = 0;
+  std::int64_t until = 0;
+  bool has_ended = false;  // or else the run was killed, some time later
+};
 
 struct UsedFiles {
   std::map<std::pair<fs::path, std::int64_t>, FileNote> read;  // by path and time of change
   // By path and time of modification, so that one serves for other hosts' copies too.
   std::map<std::pair<fs::path, std::int64_t>, std::uint64_t> later_hashes;
-  std::map<FileNote::Kind, std::set<fs::path>> others;
-  std::vector<std::pair<std::int64_t, std::int64_t>> lives;  // of the runs: from and until
+  std::map<Kind, std::set<fs::path>> others;
+  std::set<std::pair<fs::path, fs::path>> aliases;
+  std::map<fs::path, std::set<std::string>> names;  // by folder
+  std::vector<Life> lives;                          // of the runs
 
-  // Nothing shows who made a change, if the job was running and had the means.
-  [[nodiscard]] bool may_have_changed(const fs::path& path) {
-    if (others[FileNote::Kind::changed].contains(resolved(path))) return true;
-    if (!others[FileNote::Kind::writable].contains(resolved(path))) return false;
-    struct stat file {};
-    if (::stat(path.c_str(), &file) != 0) return false;
-    return std::ranges::any_of(lives, [at = launch::nanoseconds_of(file.st_ctim)](const auto& life) {
-      return at > life.first && at <= life.second;
+  [[nodiscard]] bool ran_at(std::int64_t time, std::chrono::nanoseconds after_last_pulse = {}) const {
+    return std::ranges::any_of(lives, [&](const Life& life) {
+      return time > life.from && time <= life.until + (life.has_ended ? 0 : after_last_pulse.count());
     });
   }
 
-  // It may have come with a folder that the job has renamed.
-  [[nodiscard]] bool has_made(const fs::path& path) {
-    for (fs::path each = resolved(path); each.has_relative_path(); each = each.parent_path()) {
-      if (others[FileNote::Kind::changed].contains(each)) return true;
+  [[nodiscard]] bool is_as_job_left_it(const fs::path& path) const {
+    return std::ranges::any_of(lives,
+                               [at = time_of_change(path)](const Life& life) { return at <= life.until; });
+  }
+
+  // The nearest name on the way to the file that the job has made, renamed or removed, or "".
+  [[nodiscard]] fs::path replaced_part_of(const fs::path& path) {
+    for (fs::path each : {path, resolved(path)}) {
+      for (; each.has_relative_path(); each = each.parent_path()) {
+        if (others[Kind::replaced].contains(own_name(each))) return each;
+      }
     }
-    return false;
+    return {};
+  }
+
+  [[nodiscard]] bool has_written(const fs::path& path) {
+    const fs::path file = resolved(path);
+    return others[Kind::changed].contains(file) || others[Kind::replaced].contains(file) ||
+           others[Kind::replaced].contains(own_name(path));
+  }
+
+  // Nothing shows who made a change, if the job was running and had the means.
+  [[nodiscard]] bool may_have_changed(const fs::path& path) {
+    if (has_written(path)) return true;
+    const fs::path file = resolved(path);
+    const std::int64_t time = time_of_change(file);
+    if (others[Kind::writable].contains(file) && ran_at(time)) return true;
+    if (others[Kind::appendable].contains(file) && ran_at(time, std::chrono::seconds(30))) return true;
+    const fs::path swapped = replaced_part_of(path);
+    return !swapped.empty() && is_as_job_left_it(swapped) &&
+           is_as_job_left_it(time != 0 ? file : file.parent_path());
+  }
+
+  // It may have come with a folder that the job has renamed.
+  [[nodiscard]] bool knows_of(const fs::path& path) {
+    const fs::path file = resolved(path);
+    const auto reading = read.lower_bound({file, 0});
+    return (reading != read.end() && reading->first.first == file) || others[Kind::seen].contains(file) ||
+           may_have_changed(path) || !replaced_part_of(path).empty();
   }
 
   // No checkpoint rests on what a host read after its last.
   void add_host(std::string_view notes) {
-    using Kind = FileNote::Kind;
-    std::vector<std::pair<fs::path, FileNote>> unsaved;
-    launch::each_file_note(notes, [&](const FileNote& note, const fs::path& path) {
-      if (note.kind == Kind::changed || note.kind == Kind::writable || note.kind == Kind::seen) {
+    std::vector<std::pair<std::string_view, FileNote>> unsaved;
+    launch::each_file_note(notes, [&](const FileNote& note, std::string_view path) {
+      if (std::ranges::count(std::array{Kind::changed, Kind::writable, Kind::appendable, Kind::seen},
+                             note.kind) != 0) {
         others[note.kind].insert(resolved(path));
+      } else if (note.kind == Kind::replaced) {
+        others[note.kind].insert(own_name(path));
       } else if (note.kind == Kind::hashed) {
         later_hashes[{path, note.modified_at}] = note.hash;
       } else if (note.kind != Kind::checkpoint) {
         unsaved.emplace_back(path, note);
       } else {
-        for (const auto& [each, saved] : std::exchange(unsaved, {})) {
-          saved.kind == Kind::read || saved.kind == Kind::read_young
-              ? (void)read.try_emplace({each, saved.changed_at}, saved)
-              : (void)others[saved.kind].insert(each);
-        }
+        for (const auto& [text, saved] : std::exchange(unsaved, {})) add_saved(saved, text);
       }
     });
   }
 
-  static fs::path resolved(const fs::path& path) {
-    std::error_code problem;
-    const fs::path whole = fs::weakly_canonical(path, problem);
-    return problem ? path : whole;
+  void add_saved(const FileNote& note, std::string_view text) {
+    std::istringstream parts{std::string(text)};
+    std::string path;
+    std::getline(parts, path, '\0');
+    if (note.kind == Kind::read || note.kind == Kind::read_young) {
+      read.try_emplace({path, note.changed_at}, note);
+    } else if (parts.eof()) {
+      others[note.kind].insert(path);
+    }
+    for (std::string part; std::getline(parts, part, '\0');)
+      note.kind == Kind::alias ? (void)aliases.emplace(path, part) : (void)names[path].insert(part);
+  }
+
+  // What it read where a link led, it would now read where that link leads.
+  void follow_aliases() {
+    decltype(read) by_alias;
+    for (const auto& [alias, target] : aliases) {
+      if (resolved(alias) == target || !replaced_part_of(alias).empty()) continue;
+      for (auto each = read.lower_bound({target, 0}); each != read.end(); ++each) {
+        const auto& [path, time] = each->first;
+        if (std::ranges::mismatch(target, path).in1 != target.end()) break;
+        if (may_have_changed(path)) continue;
+        const fs::path other = path == target ? alias : alias / path.lexically_relative(target);
+        by_alias.try_emplace({other, time}, each->second);
+      }
+    }
+    read.merge(by_alias);
   }
 };
 
@@ -97,23 +191,68 @@ std::string change_of(const fs::path& path, const FileNote& then) {
   return now.hash == then.hash ? "" : "has changed";
 }
 
-// Those that the job would find now, and did not find then. A folder or an empty file gives it no bytes, and
-// is what jobs wait for as a sign to go on.
-std::set<fs::path> new_files(UsedFiles& used, const fs::path& run) {
-  std::set<fs::path> found = used.others[FileNote::Kind::missing];
-  for (const fs::path& folder : used.others[FileNote::Kind::listed]) {
-    for (const fs::path& path : keeper::list_folder(folder)) {
-      if (launch::has_name_of_library(path.native())) found.insert(path);
-    }
-  }
-  std::erase_if(found, [&](const fs::path& path) {
-    struct stat file {};
-    return ::stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode) || file.st_size == 0 ||
-           used.others[FileNote::Kind::seen].contains(UsedFiles::resolved(path)) || used.has_made(path) ||
-           fs::exists(keeper::lasting_envelopes(run, true) / path.filename());
-  });
-  return found;
+// Logs, results and other jobs' files keep coming there.
+std::set<fs::path> busy_folders() {
+  std::error_code ignored;
+  return {resolved("."),
+          resolved("/tmp"),
+          resolved("/dev/shm"),
+          resolved(fs::temp_directory_path(ignored)),
+          resolved("/proc/self/fd/1").parent_path(),
+          resolved("/proc/self/fd/2").parent_path()};
 }
+
+// Those that the job would find now, and did not find then. An empty folder or file gives it no bytes, and is
+// what jobs wait for as a sign to go on.
+class NewFiles {
+ public:
+  NewFiles(UsedFiles& used, const std::vector<fs::path>& runs) : used_(used), runs_(runs) {}
+
+  std::set<fs::path> all() {
+    std::set<fs::path> found;
+    for (const fs::path& path : used_.others[Kind::missing]) {
+      if (is_new_file(path) || has_come_between_runs(path)) found.insert(path);
+    }
+    for (const fs::path& folder : used_.others[Kind::listed]) {
+      for (const fs::path& path : keeper::list_folder(folder)) {
+        if (launch::has_name_of_library(path.native()) && is_new_file(path)) found.insert(path);
+      }
+    }
+    const std::set<fs::path> busy = busy_folders();
+    for (const fs::path& folder : used_.others[Kind::names]) {
+      if (busy.contains(resolved(folder))) continue;
+      for (const fs::path& path : keeper::list_folder(folder)) {
+        if (!used_.names[folder].contains(path.filename()) && has_come_between_runs(path)) found.insert(path);
+      }
+    }
+    return found;
+  }
+
+ private:
+  bool is_new_file(const fs::path& path) {
+    struct stat file {};
+    return ::stat(path.c_str(), &file) == 0 && S_ISREG(file.st_mode) && file.st_size != 0 &&
+           !used_.knows_of(path) && std::ranges::none_of(runs_, [&](const fs::path& run) {
+             return fs::exists(keeper::lasting_envelopes(run, true) / path.filename());
+           });
+  }
+
+  // Or a file inside it has. One that came during a run may be the work of a tool that is not watched.
+  bool has_come_between_runs(const fs::path& path, int depth = 0) {
+    const std::string name = path.filename();
+    if (name.starts_with("troth-") || name.starts_with(".nfs") || name == "__pycache__") return false;
+    std::error_code ignored;
+    if (!fs::is_directory(depth == 0 ? fs::status(path, ignored) : fs::symlink_status(path, ignored)))
+      return !used_.ran_at(time_of_change(path)) && is_new_file(path);
+    return !used_.knows_of(path) &&
+           std::ranges::any_of(keeper::list_folder(path), [&](const fs::path& inside) {
+             return has_come_between_runs(inside, depth + 1);
+           });
+  }
+
+  UsedFiles& used_;
+  const std::vector<fs::path>& runs_;
+};
 
 // It follows the hosts' notes.
 class LargeFileHasher {
@@ -140,16 +279,20 @@ class LargeFileHasher {
       struct stat now {};
       return ::fstat(file.get(), &now) == 0 && launch::is_untouched(now, note);
     };
-    if (note.bytes > allowance_ || !is_untouched()) return;
-    allowance_ -= note.bytes;
-    std::array<char, launch::hashing_step_bytes> room{};
-    note.kind = FileNote::Kind::hashed;
-    note.hash = launch::hash_of_file(file.get(), static_cast<off_t>(note.bytes), room,
-                                     [this] { return !stop_.stop_requested(); });
+    std::uint64_t& known = known_hashes_[{resolved(path), note.changed_at}];
+    if (known == 0 && note.bytes <= allowance_ && is_untouched()) {
+      allowance_ -= note.bytes;
+      std::array<char, launch::hashing_step_bytes> room{};
+      known = launch::hash_of_file(file.get(), static_cast<off_t>(note.bytes), room,
+                                   [this] { return !stop_.stop_requested(); });
+    }
+    note.kind = Kind::hashed;
+    note.hash = known;
     if (note.hash == 0 || !is_untouched()) return;
     hashes_.append(reinterpret_cast<const char*>(&note), sizeof note).append(path);
     try {
-      keeper::replace_file(file_notes_of(run_) / ("hashes-" + run_.filename().string()), hashes_);
+      keeper::replace_file(file_notes_of(run_) / (std::string(hashes_prefix) + run_.filename().string()),
+                           hashes_);
     } catch (const std::system_error&) {
       return;  // at worst, a later run asks about a copy that has the same bytes
     }
@@ -158,6 +301,8 @@ class LargeFileHasher {
   fs::path run_;
   std::stop_token stop_;
   std::map<fs::path, std::size_t> known_bytes_;
+  std::map<std::pair<fs::path, std::int64_t>, std::uint64_t>
+      known_hashes_;  // a file may be noted by two paths
   std::string hashes_;
   std::uint64_t allowance_ = std::uint64_t{64} << 30;  // a job may read only the headers of terabytes
 };
@@ -171,10 +316,11 @@ std::function<void()> hasher_of_large_files(const fs::path& run, const std::stop
 fs::path begin_file_notes(const fs::path& run) {
   make_durable_folder(file_notes_of(run));
   replace_whole_file(file_notes_of(run) / launch::start_of_run_file, "");
+  note_life(run, false);
   return fs::absolute(file_notes_of(run));
 }
 
-void note_life(const fs::path& run) {
+void note_life(const fs::path& run, bool has_ended) {
   struct stat start {};
   timespec now{};
   ::clock_gettime(CLOCK_REALTIME_COARSE, &now);  // as files' times are
@@ -182,44 +328,45 @@ void note_life(const fs::path& run) {
     if (::stat((file_notes_of(run) / launch::start_of_run_file).c_str(), &start) != 0) return;
     const std::int64_t until = launch::nanoseconds_of(now) - 1;
     keeper::replace_file(file_notes_of(run) / fmt::format("{}{}", life_prefix, run.filename().string()),
-                         fmt::format("{} {}", launch::nanoseconds_of(start.st_mtim), until));
+                         fmt::format("{} {} {:d}", launch::nanoseconds_of(start.st_mtim), until, has_ended));
   } catch (const std::system_error&) {
     return;  // at worst, a later run asks about a change that was the job's own
   }
 }
 
-void require_same_files(const fs::path& run) {
+void require_same_files(const std::vector<fs::path>& runs) {
   UsedFiles used;
-  for (const fs::path& notes : keeper::read_folder(file_notes_of(run))) {
-    if (notes.filename().native().starts_with(life_prefix)) {
-      auto& [from, until] = used.lives.emplace_back();
-      std::istringstream(read_whole_file(notes)) >> from >> until;
-    } else if (!notes.has_extension()) {
+  for (const auto& [name, notes] : notes_of(runs)) {
+    if (name.starts_with(life_prefix)) {
+      Life& life = used.lives.emplace_back();
+      std::istringstream(read_whole_file(notes)) >> life.from >> life.until >> life.has_ended;
+    } else {
       used.add_host(read_whole_file(notes));
     }
   }
-  std::set<std::string> found;
   for (auto& [key, note] : used.read) {
-    check_interrupt();
     if (note.hash == 0) note.hash = used.later_hashes[{key.first, note.modified_at}];
+  }
+  used.follow_aliases();
+  std::set<std::string> found;
+  for (const auto& [key, note] : used.read) {
+    check_interrupt();
     const std::string change = change_of(key.first, note);
     if (!change.empty() && !used.may_have_changed(key.first)) found.insert(key.first.string() + ' ' + change);
   }
-  for (const fs::path& path : new_files(used, run)) found.insert(path.string() + " is new");
+  for (const fs::path& path : NewFiles(used, runs).all()) found.insert(path.string() + " is new");
   if (!used.others[FileNote::Kind::gap].empty()) found.insert("some could not be noted");
   if (found.empty()) return;
   throw std::runtime_error(fmt::format(
       "the name given to --resume has the checkpoint of a job that used other files. Here {}. To resume, put "
       "back what was there, or delete {} if that cannot change the result. To start afresh, give another "
       "name",
-      list_some({found.begin(), found.end()}), file_notes_of(run.parent_path() / "*").string()));
+      list_some({found.begin(), found.end()}), file_notes_of(runs.front().parent_path() / "*").string()));
 }
 
-void inherit_file_notes(const fs::path& earlier, const fs::path& own) {
-  for (const fs::path& notes : keeper::read_folder(file_notes_of(earlier))) {
-    if (notes.filename() != launch::start_of_run_file && !notes.has_extension())
-      replace_whole_file(file_notes_of(own) / notes.filename(), read_whole_file(notes));
-  }
+void inherit_file_notes(const std::vector<fs::path>& earlier, const fs::path& own) {
+  for (const auto& [name, notes] : notes_of(earlier))
+    replace_whole_file(file_notes_of(own) / name, read_whole_file(notes));
 }
 
 }  // namespace troth::cli

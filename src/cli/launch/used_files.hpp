@@ -17,12 +17,12 @@ std::filesystem::path begin_file_notes(const std::filesystem::path& run);
 std::function<void()> hasher_of_large_files(const std::filesystem::path& run, const std::stop_token& stop);
 
 // The run's tasks may have been at work until now. It does not throw.
-void note_life(const std::filesystem::path& run);
+void note_life(const std::filesystem::path& run, bool has_ended);
 
-// Throws std::runtime_error, naming them, if any is not what that run's checkpoint may rest on.
-void require_same_files(const std::filesystem::path& run);
+// Throws std::runtime_error, naming them, if any is not what those runs' checkpoints may rest on.
+void require_same_files(const std::vector<std::filesystem::path>& runs);
 
 // A run that goes on from another's checkpoint rests on the same files.
-void inherit_file_notes(const std::filesystem::path& earlier, const std::filesystem::path& own);
+void inherit_file_notes(const std::vector<std::filesystem::path>& earlier, const std::filesystem::path& own);
 
 }  // namespace troth::cli

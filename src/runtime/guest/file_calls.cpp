@@ -17,7 +17,24 @@
 namespace troth::runtime {
 namespace {
 
-enum class Act : std::uint8_t { opens, opens_stream, asks, lists, matches, runs, changes, renames };
+enum class Act : std::uint8_t {
+  opens,
+  opens_stream,
+  opens_for_child,
+  creates,
+  asks,
+  lists,
+  lists_descriptor,
+  matches,
+  follows,
+  runs,
+  truncates,
+  makes_folder,
+  makes_unique_folder,
+  replaces,
+  links,
+  renames
+};
 
 struct Call {
   std::string_view name;
@@ -42,18 +59,32 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"faccessat", Act::asks, 1, true},
                                    Call{"opendir", Act::lists},
                                    Call{"scandir", Act::lists},
+                                   Call{"fdopendir", Act::lists_descriptor},
                                    Call{"glob", Act::matches},
+                                   Call{"chdir", Act::follows},
+                                   Call{"readlink", Act::follows},
+                                   Call{"readlinkat", Act::follows, 1, true},
+                                   Call{"realpath", Act::follows},
+                                   Call{"canonicalize_file_name", Act::follows},
                                    Call{"execve", Act::runs},
                                    Call{"execv", Act::runs},
-                                   Call{"creat", Act::changes},
-                                   Call{"link", Act::changes, 1},
-                                   Call{"linkat", Act::changes, 3, true},
-                                   Call{"symlink", Act::changes, 1},
-                                   Call{"symlinkat", Act::changes, 2, true},
-                                   Call{"truncate", Act::changes},
-                                   Call{"remove", Act::changes},
-                                   Call{"unlink", Act::changes},
-                                   Call{"unlinkat", Act::changes, 1, true},
+                                   Call{"posix_spawn_file_actions_addopen", Act::opens_for_child, 2},
+                                   Call{"creat", Act::creates},
+                                   Call{"mkstemp", Act::creates},
+                                   Call{"mkstemps", Act::creates},
+                                   Call{"mkostemp", Act::creates},
+                                   Call{"mkostemps", Act::creates},
+                                   Call{"mkdir", Act::makes_folder},
+                                   Call{"mkdirat", Act::makes_folder, 1, true},
+                                   Call{"mkdtemp", Act::makes_unique_folder},
+                                   Call{"link", Act::links},
+                                   Call{"linkat", Act::links, 1, true},
+                                   Call{"symlink", Act::replaces, 1},
+                                   Call{"symlinkat", Act::replaces, 2, true},
+                                   Call{"truncate", Act::truncates},
+                                   Call{"remove", Act::replaces},
+                                   Call{"unlink", Act::replaces},
+                                   Call{"unlinkat", Act::replaces, 1, true},
                                    Call{"rename", Act::renames},
                                    Call{"renameat", Act::renames, 1, true},
                                    Call{"renameat2", Act::renames, 1, true}};
@@ -61,7 +92,7 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
 // "open" for "__open64_2".
 std::string_view plain_name(std::string_view name) {
   if (name.starts_with("__")) name.remove_prefix(2);
-  for (const std::string_view ending : {"_2", "64"}) {
+  for (const std::string_view ending : {"_2", "_chk", "64"}) {
     if (name.ends_with(ending)) name.remove_suffix(ending.size());
   }
   return name;
@@ -77,50 +108,98 @@ struct Slot {
   Function* function = nullptr;
   long system_call = 0;  // if there is no function
 };
-constinit std::array<Slot, 96> slots;
+constinit std::array<Slot, 128> slots;
 std::size_t used_slots = 0;
+
+struct Arguments {
+  const Call& call;
+  const std::array<Word, 5>& words;
+
+  [[nodiscard]] const char* text(std::size_t place) const {
+    return reinterpret_cast<const char*>(words[place]);
+  }
+  [[nodiscard]] int folder_of(std::size_t place) const {
+    return call.has_folder ? static_cast<int>(words[place - 1]) : AT_FDCWD;
+  }
+  // As open() takes them.
+  [[nodiscard]] Word flags() const {
+    if (call.act == Act::opens_stream) return *text(1) == 'r' ? O_RDONLY : O_APPEND;
+    return call.act == Act::creates ? O_TRUNC : words[call.path + 1];
+  }
+};
+
+void note_opening(int folder, const char* path, Word flags, int descriptor) {
+  if ((flags & O_PATH) != 0) {
+    note_presence(folder, path);
+    return note_where_it_leads(folder, path);
+  }
+  if ((flags & O_TMPFILE) == O_TMPFILE) return;
+  if ((flags & (O_WRONLY | O_TRUNC | O_APPEND | O_EXCL)) != 0) {
+    note_opened_for_writing(folder, path, descriptor);
+    if ((fcntl(descriptor, F_GETFL) & O_WRONLY) != 0) return;
+  }
+  note_opened_for_reading(folder, path, descriptor);
+}
+
+// A call that has failed has changed nothing.
+void note_outcome(const Arguments& given, Word result, int error) {
+  const Act act = given.call.act;
+  const char* const path = given.text(given.call.path);
+  const int folder = given.folder_of(given.call.path);
+  const std::size_t target = 2 * given.call.path + 1;
+  int number = static_cast<int>(result);
+  if (act == Act::opens_stream) number = result != 0 ? reinterpret_cast<std::FILE*>(result)->_fileno : -1;
+  switch (act) {
+    case Act::opens:
+    case Act::opens_stream:
+    case Act::creates:
+    case Act::asks:
+      if (number >= 0)
+        return act == Act::asks ? note_presence(folder, path)
+                                : note_opening(folder, path, given.flags(), number);
+      if (error == ENOENT) note_absence(folder, path);
+      return;
+    case Act::opens_for_child:
+      return (given.flags() & O_ACCMODE) == O_RDONLY ? note_read_unseen(path) : note_change(folder, path);
+    case Act::lists:
+    case Act::matches:
+      return note_listing(folder, path, act == Act::matches);
+    case Act::truncates:
+      if (number == 0) note_change(folder, path);
+      return;
+    case Act::makes_folder:
+    case Act::makes_unique_folder:
+      if (act == Act::makes_folder ? number == 0 : result != 0) note_new_folder(folder, path);
+      return;
+    case Act::replaces:
+    case Act::links:
+    case Act::renames:
+      if (number != 0) return;
+      act == Act::links ? note_linked(folder, path) : note_replacement(folder, path);
+      if (act != Act::replaces) note_replacement(given.folder_of(target), given.text(target));
+      return;
+    default:
+      return;
+  }
+}
 
 [[gnu::noinline]] __attribute__((no_sanitize("undefined"))) Word make_call(const Slot& slot,
                                                                            const std::array<Word, 5>& words) {
   const Call& call = slot.call;
-  const auto text = [&](std::size_t place) { return reinterpret_cast<const char*>(words[place]); };
-  const auto folder_of = [&](std::size_t place) {
-    return call.has_folder ? static_cast<int>(words[place - 1]) : AT_FDCWD;
-  };
-  const char* const path = text(call.path);
-  const int folder = folder_of(call.path);
-  const Word flags = call.act == Act::opens ? words[call.path + 1] : 0;
-  const auto pass_on = [&] {
-    return slot.function != nullptr ? slot.function(words[0], words[1], words[2], words[3], words[4])
-                                    : static_cast<Word>(syscall(slot.system_call, words[0], words[1],
-                                                                words[2], words[3], words[4]));
-  };
-  if (path == nullptr || *path == 0) return pass_on();
-  const bool changes = call.act >= Act::changes || (flags & (O_WRONLY | O_TRUNC | O_APPEND | O_EXCL)) != 0 ||
-                       (call.act == Act::opens_stream && *text(1) != 'r');
+  const Arguments given{call, words};
+  const char* const path = call.act != Act::lists_descriptor ? given.text(call.path) : nullptr;
+  const bool has_path = path != nullptr && *path != 0;
   int error = errno;
-  if (call.act == Act::runs) note_loaded_code(path);
-  if (changes) note_coming_change(folder, path);
-  if (const std::size_t target = 2 * call.path + 1; call.act == Act::renames && words[target] != 0)
-    note_coming_change(folder_of(target), text(target));
+  if (call.act == Act::lists_descriptor) note_listing(static_cast<int>(words[0]), "", false);
+  if (has_path && call.act == Act::runs) note_loaded_code(path);
+  if (has_path && call.act == Act::follows) note_where_it_leads(given.folder_of(call.path), path);
   errno = error;
-  const Word result = pass_on();
-  if (changes) return result;
-
+  const Word result =
+      slot.function != nullptr
+          ? slot.function(words[0], words[1], words[2], words[3], words[4])
+          : static_cast<Word>(syscall(slot.system_call, words[0], words[1], words[2], words[3], words[4]));
   error = errno;
-  auto* const stream = reinterpret_cast<std::FILE*>(result);
-  const int number = call.act != Act::opens_stream ? static_cast<int>(result)
-                     : stream != nullptr           ? fileno(stream)
-                                                   : -1;
-  if (call.act == Act::lists || call.act == Act::matches) {
-    note_listing(path, call.act == Act::matches);
-  } else if (number < 0) {
-    if (error == ENOENT) note_absence(folder, path);
-  } else if (call.act != Act::asks && (flags & O_PATH) == 0) {
-    note_opened_for_reading(folder, path, number);
-  } else {
-    note_presence(folder, path);
-  }
+  if (has_path) note_outcome(given, result, error);
   errno = error;
   return result;
 }

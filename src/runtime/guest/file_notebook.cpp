@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -20,6 +21,17 @@ namespace {
 using launch::FileNote;
 using Kind = FileNote::Kind;
 
+// Of a process that cannot write it, for its limits or its user. A domain does so before the next checkpoint.
+struct LeftNote {
+  enum class State : std::uint8_t { vacant, taken, ready };
+
+  bool take(State from) { return state == from && state.compare_exchange_strong(from, State::taken); }
+
+  std::atomic<State> state;
+  FileNote note;
+  std::array<char, 456> path;
+};
+
 // All of a host's processes map it from a file beside their notes.
 struct Notebook {
   std::atomic<bool> has_gap;
@@ -27,6 +39,7 @@ struct Notebook {
   std::atomic<std::uint64_t> written;
   std::atomic<std::uint64_t> lasting;
   std::array<std::atomic<std::uint64_t>, 65536> recent;  // keys of notes that need not be repeated
+  std::array<LeftNote, 2048> left;
 
   // The one that has the key, or else is to take it.
   std::atomic<std::uint64_t>& slot_of(std::uint64_t key) {
@@ -38,6 +51,9 @@ struct Notebook {
     return recent[(key + written % probes) % recent.size()];
   }
 };
+
+constexpr char zero = 0;
+constexpr std::string_view separator(&zero, 1);
 
 Notebook* notebook = nullptr;
 constinit std::array<char, PATH_MAX> notes_file{};
@@ -61,14 +77,22 @@ bool stat_unwatched(int folder, const char* path, struct stat& file) {
   return syscall(SYS_newfstatat, folder, path, &file, AT_EMPTY_PATH) == 0;
 }
 
+// A write beyond `ulimit -f` kills the process.
+bool may_write_up_to(off_t bytes) {
+  rlimit limit{};
+  return syscall(SYS_prlimit64, 0, RLIMIT_FSIZE, nullptr, &limit) != 0 ||
+         limit.rlim_cur >= static_cast<rlim_t>(bytes);
+}
+
 // Its blocks are taken at once, or a full disk would kill the process.
 Notebook* map_notebook(const char* path) {
   const int file = open_unwatched(path, O_RDWR | O_APPEND | O_CREAT);
   auto* const own = map_one<Notebook>();
   constexpr auto bytes = static_cast<ssize_t>(sizeof(Notebook));
   struct stat found {};
-  const bool is_whole = own != nullptr && stat_unwatched(file, "", found) &&
-                        (found.st_size >= bytes || write(file, own, bytes) == bytes);
+  const bool is_whole =
+      own != nullptr && stat_unwatched(file, "", found) &&
+      (found.st_size >= bytes || (may_write_up_to(2 * bytes) && write(file, own, bytes) == bytes));
   Notebook* const shared = is_whole ? map_one<Notebook>(file) : nullptr;
   close(file);
   if (shared == nullptr) return own;
@@ -92,27 +116,62 @@ bool append(const FileNote& note) {
   return close(file) == 0 && is_written;
 }
 
+bool append_or_leave(const FileNote& note, std::string_view path) {
+  constexpr off_t room_for_others = 16 << 20;  // they append meanwhile
+  struct stat notes {};
+  if (!may_write_up_to(LONG_MAX)) stat_unwatched(AT_FDCWD, notes_file.data(), notes);
+  if (may_write_up_to(notes.st_size + room_for_others) && append(note)) return true;
+  for (LeftNote& left : notebook->left) {
+    if (path.size() > left.path.size() || !left.take(LeftNote::State::vacant)) continue;
+    left.note = note;
+    std::ranges::copy(path, left.path.data());
+    left.state = LeftNote::State::ready;
+    return true;
+  }
+  return false;
+}
+
+void append_left_notes() {
+  for (LeftNote& left : notebook->left) {
+    if (!left.take(LeftNote::State::ready)) continue;
+    if (!append(left.note)) notebook->has_gap = true;
+    ++notebook->written;
+    left.state = LeftNote::State::vacant;
+  }
+}
+
 struct Entry {
   std::array<char, launch::hashing_step_bytes> room;  // first, so that it suits O_DIRECT
   FileNote note;
   std::array<char, 3 * PATH_MAX> path;
   std::size_t path_bytes;
+  FileNote reading;  // so that a file with two paths is hashed once
 
   void add(std::string_view text) {
     path_bytes += text.copy(path.data() + path_bytes, path.size() - 1 - path_bytes);
     path[path_bytes] = 0;
   }
 
-  // Returns false for Troth's own files, and those that describe a machine or process, which the next
-  // allocation need not share.
-  bool locate(int folder, std::string_view name) {
+  void add_path_of(int descriptor) {
+    const std::string_view start = descriptor == AT_FDCWD ? "/proc/self/cwd" : "/proc/self/fd/";
+    std::array<char, 32> link{};
+    char* const end = std::ranges::copy(start, link.data()).out;
+    if (descriptor != AT_FDCWD) std::to_chars(end, link.end(), descriptor);
+    path_bytes += std::max(syscall(SYS_readlink, link.data(), path.data() + path_bytes, PATH_MAX), 0L);
+    add("");
+  }
+
+  void locate(int folder, std::string_view name) {
     if (!name.starts_with('/')) {
-      char* const end = stpcpy(room.data(), folder == AT_FDCWD ? "/proc/self/cwd" : "/proc/self/fd/");
-      if (folder != AT_FDCWD) std::to_chars(end, room.end(), folder);
-      path_bytes = std::max<ssize_t>(readlink(room.data(), path.data(), PATH_MAX), 0);
-      if (path_bytes > 1) add("/");
+      add_path_of(folder);
+      if (path_bytes > 1 && !name.empty()) add("/");
     }
     add(name);
+  }
+
+  // Returns false for Troth's own files, and those that describe a machine or process, which the next
+  // allocation need not share.
+  [[nodiscard]] bool counts() const {
     const auto is_in = [this](std::string_view top) {
       return std::string_view(path.data()).starts_with(top);
     };
@@ -131,7 +190,7 @@ struct Entry {
     note = fill();
     note.kind = kind;
     note.path_bytes = static_cast<std::uint32_t>(path_bytes);
-    if (!append(note)) notebook->has_gap = true;
+    if (!append_or_leave(note, {path.data(), path_bytes})) notebook->has_gap = true;
     ++notebook->written;
     notebook->slot_of(key_of(kind)) = key_of(kind);
   }
@@ -144,30 +203,61 @@ struct Entry {
   }
 
   void write_reading(int descriptor, const struct stat& file) {
-    if (has_written(Kind::changed)) return;
+    if (has_written(Kind::changed) || has_written(Kind::replaced)) return;
     write_presence();
     write_once(launch::nanoseconds_of(file.st_ctim) <= run_began_at ? Kind::read : Kind::read_young, [&] {
-      return launch::note_of_reading(descriptor, file, room, is_worth_hashing(file.st_size));
+      if (reading.changed_at == 0)
+        reading = launch::note_of_reading(descriptor, file, room, is_worth_hashing(file.st_size));
+      return reading;
     });
   }
 
-  void write_listing() {
-    if (has_written(Kind::listed)) return;
+  void write_means_to_write(const struct stat& file) {
+    write_once(Kind::writable, [&] { return launch::note_of_reading(-1, file, room, false); });
+  }
+
+  void each_name(const auto& visit) {
     const int folder = open_unwatched(path.data(), O_RDONLY | O_DIRECTORY);
     if (folder < 0) return;
-    const std::size_t own_bytes = path_bytes;
     for (long bytes = 0; (bytes = syscall(SYS_getdents64, folder, room.data(), room.size())) > 0;) {
-      for (const char* at = room.data(); at < room.data() + bytes; path_bytes = own_bytes) {
+      for (const char* at = room.data(); at < room.data() + bytes;) {
         const auto* const found = reinterpret_cast<const dirent64*>(at);
         at += found->d_reclen;
-        if (!launch::has_name_of_library(found->d_name)) continue;
-        add("/");
-        add(found->d_name);
-        write_once(Kind::seen);
+        visit(std::string_view(found->d_name));
       }
     }
     close(folder);
+  }
+
+  void write_libraries() {
+    if (has_written(Kind::listed)) return;
+    const std::size_t own_bytes = path_bytes;
+    each_name([&](std::string_view name) {
+      if (!launch::has_name_of_library(name)) return;
+      add("/");
+      add(name);
+      write_once(Kind::seen);
+      path_bytes = own_bytes;
+    });
+    add("");
     write_once(Kind::listed);
+  }
+
+  // The last note has no name, and shows that the list is whole.
+  void write_names() {
+    if (has_written(Kind::names)) return;
+    const std::size_t own_bytes = path_bytes;
+    const auto write_some = [&] {
+      if (path_bytes > own_bytes) write_once(Kind::names);
+      path_bytes = own_bytes;
+    };
+    each_name([&](std::string_view name) {
+      if (path_bytes + name.size() >= sizeof(LeftNote::path)) write_some();
+      add(separator);
+      add(name);
+    });
+    write_some();
+    write_once(Kind::names);
   }
 };
 
@@ -177,8 +267,47 @@ void with_entry(int folder, std::string_view path, const auto& use) {
     notebook->has_gap = true;
     return;
   }
-  if (entry->locate(folder, path)) use(*entry);
+  entry->locate(folder, path);
+  if (entry->counts()) use(*entry);
   munmap(entry, sizeof(Entry));
+}
+
+// By the path as it was given, and then by the file's own. A link may change or go, and so may its target.
+void with_both_paths(int folder, const char* path, int descriptor, const auto& use) {
+  with_entry(folder, path, [&](Entry& entry) {
+    use(entry);
+    entry.path_bytes = 0;
+    entry.add_path_of(descriptor);
+    if (entry.counts()) use(entry);
+  });
+}
+
+// For a file that the job uses without opening it. Calls use(entry, file) too.
+void note_use(int folder, const char* path, const auto& use) {
+  struct stat file {};
+  if (!stat_unwatched(folder, path, file) && errno == ENOENT) note_absence(folder, path);
+  if (!S_ISREG(file.st_mode)) return;
+  const auto descriptor =
+      static_cast<int>(syscall(SYS_openat, folder, path, O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (descriptor < 0) return;
+  with_both_paths(folder, path, descriptor, [&](Entry& entry) {
+    use(entry, file);
+    entry.write_reading(descriptor, file);
+  });
+  close(descriptor);
+}
+
+// Python reads FOLDER/__pycache__/NAME.TAG.pyc in place of FOLDER/NAME.py, until that changes.
+void note_source_of_cache(int folder, std::string_view path) {
+  constexpr std::string_view cache = "__pycache__/";
+  const std::size_t name = path.rfind('/') + 1;
+  if (!path.ends_with(".pyc") || !path.substr(0, name).ends_with(cache)) return;
+  with_entry(folder, path.substr(0, name), [&](Entry& source) {
+    source.path_bytes -= cache.size();
+    source.add(path.substr(name, path.find('.', name) - name));
+    source.add(".py");
+    note_read_unseen(source.path.data());
+  });
 }
 
 std::string_view folder_of_notes(char** environment) {
@@ -219,20 +348,58 @@ const char* file_of_notes() { return notes_file.data(); }
 void note_opened_for_reading(int folder, const char* path, int descriptor) {
   struct stat file {};
   if (!stat_unwatched(descriptor, "", file)) return;
-  if (S_ISDIR(file.st_mode)) with_entry(folder, path, [](Entry& entry) { entry.write_listing(); });
+  if (S_ISDIR(file.st_mode)) {
+    with_entry(folder, path, [](Entry& entry) { entry.write_libraries(); });
+    note_where_it_leads(folder, path);
+  }
   if (!S_ISREG(file.st_mode)) return;
-  with_entry(folder, path, [&](Entry& entry) {
-    if ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDWR)
-      entry.write_once(Kind::writable,
-                       [&] { return launch::note_of_reading(descriptor, file, entry.room, false); });
+  const bool can_write = (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDWR;
+  with_both_paths(folder, path, descriptor, [&](Entry& entry) {
+    if (can_write) entry.write_means_to_write(file);
     entry.write_reading(descriptor, file);
+  });
+  note_source_of_cache(folder, path);
+}
+
+void note_opened_for_writing(int folder, const char* path, int descriptor) {
+  struct stat file {};
+  if (!stat_unwatched(descriptor, "", file) || !S_ISREG(file.st_mode)) return;
+  with_both_paths(folder, path, descriptor, [&](Entry& entry) {
+    if (file.st_size == 0) entry.write_once(Kind::changed);
+    if (entry.has_written(Kind::changed)) return;
+    // It may only want a lock.
+    entry.write_means_to_write(file);
+    entry.write_once(Kind::appendable);
   });
 }
 
-void note_listing(const char* path, bool is_pattern) {
+void note_read_unseen(const char* path) {
+  note_use(AT_FDCWD, path, [](Entry&, const struct stat&) {});
+}
+
+void note_linked(int folder, const char* path) {
+  note_use(folder, path, [](Entry& entry, const struct stat& file) { entry.write_means_to_write(file); });
+}
+
+void note_listing(int folder, const char* path, bool is_pattern) {
   std::string_view text = path;
-  if (is_pattern) text = {path, text.rfind('/') + 1};
-  with_entry(AT_FDCWD, text, [](Entry& entry) { entry.write_listing(); });
+  if (is_pattern) text = {path, text.rfind('/', text.find_first_of("*?[")) + 1};
+  with_entry(folder, text, [](Entry& entry) {
+    entry.write_libraries();
+    entry.write_names();
+  });
+}
+
+void note_where_it_leads(int folder, const char* path) {
+  const auto target = static_cast<int>(syscall(SYS_openat, folder, path, O_PATH | O_CLOEXEC));
+  if (target < 0) return;
+  with_entry(folder, path, [&](Entry& entry) {
+    const std::string_view given(entry.path.data(), entry.path_bytes);
+    entry.add(separator);
+    entry.add_path_of(target);
+    if (given != given.end() + 1) entry.write_once(Kind::alias);
+  });
+  close(target);
 }
 
 void note_absence(int folder, const char* path) {
@@ -243,26 +410,28 @@ void note_presence(int folder, const char* path) {
   with_entry(folder, path, [](Entry& entry) { entry.write_presence(); });
 }
 
-void note_coming_change(int folder, const char* path) {
+void note_change(int folder, const char* path) {
   with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::changed); });
+}
+
+void note_replacement(int folder, const char* path) {
+  with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::replaced); });
+}
+
+void note_new_folder(int folder, const char* path) {
+  with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::seen); });
 }
 
 // The job may have looked for it in vain, and then built it. A checkpoint lists a task's libraries too, but
 // emitted files do not.
 void note_loaded_code(const char* path) {
-  if (notebook == nullptr) return;
-  with_entry(AT_FDCWD, path, [&](Entry& entry) {
-    const int code = open_unwatched(path, O_RDONLY | O_NONBLOCK);
-    if (struct stat file{}; stat_unwatched(code, "", file) && S_ISREG(file.st_mode)) {
-      entry.write_once(Kind::seen);
-      entry.write_reading(code, file);
-    }
-    close(code);
-  });
+  if (notebook != nullptr)
+    note_use(AT_FDCWD, path, [](Entry& entry, const struct stat&) { entry.write_once(Kind::seen); });
 }
 
 void make_file_notes_last() {
   if (notebook == nullptr) return;
+  append_left_notes();
   const std::uint64_t written = notebook->written;
   if (notebook->has_gap) {
     if (append({Kind::gap}) && append({Kind::checkpoint})) notebook->has_gap = false;

@@ -13,11 +13,21 @@ namespace troth::runtime {
 [[nodiscard]] const char* file_of_notes();
 
 void note_opened_for_reading(int folder, const char* path, int descriptor);
-void note_listing(const char* path, bool is_pattern);
+void note_opened_for_writing(int folder, const char* path, int descriptor);
+// The C library opens it by a call of its own.
+void note_read_unseen(const char* path);
+// It has got a second name, by which the job may read or write it.
+void note_linked(int folder, const char* path);
+void note_listing(int folder, const char* path, bool is_pattern);
+// The job may go on by a path that has no link in it.
+void note_where_it_leads(int folder, const char* path);
 void note_absence(int folder, const char* path);
 void note_presence(int folder, const char* path);
-// Before the job makes, writes, replaces or removes it.
-void note_coming_change(int folder, const char* path);
+// Of its bytes.
+void note_change(int folder, const char* path);
+// The job has made, renamed or removed that name.
+void note_replacement(int folder, const char* path);
+void note_new_folder(int folder, const char* path);
 
 // These may be called in any job. The last must be before each checkpoint.
 void note_loaded_code(const char* path);

@@ -35,7 +35,7 @@ class WritableFiles {
       struct stat file {};
       if (syscall(SYS_stat, each.first.c_str(), &file) != 0 || file.st_ino != each.second.inode) return true;
       if (launch::nanoseconds_of(file.st_mtim) == each.second.modified_at) return false;
-      note_coming_change(AT_FDCWD, each.first.c_str());
+      note_change(AT_FDCWD, each.first.c_str());
       return true;
     });
   }
@@ -59,6 +59,8 @@ void watch_static_calls() {
   watch("lstat", lstat, SYS_lstat);
   watch("fstatat", fstatat, SYS_newfstatat);
   watch("access", access, SYS_access);
+  watch("chdir", chdir, SYS_chdir);
+  watch("mkdir", mkdir, SYS_mkdir);
   watch("truncate", truncate, SYS_truncate);
   watch("link", link, SYS_link);
   watch("symlink", symlink, SYS_symlink);

@@ -3,11 +3,14 @@
 #include <link.h>
 #include <sys/auxv.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <string_view>
+#include <span>
 
 #include "runtime/guest/file_calls.hpp"
 #include "runtime/guest/file_notebook.hpp"
+#include "runtime/guest/preloaded/loaded_code.hpp"
+#include "runtime/guest/preloaded/other_users.hpp"
 
 extern "C" {
 
@@ -16,10 +19,6 @@ extern "C" {
 
 // See file_watch.cpp.
 [[gnu::visibility("default")]] bool troth_watches_files = false;
-
-// Or GCC's AddressSanitizer would refuse to start behind this library.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
-[[gnu::visibility("default")]] const char* __asan_default_options() { return "verify_asan_link_order=0"; }
 }
 
 namespace troth::runtime {
@@ -30,22 +29,27 @@ void on_bad_index() { __builtin_trap(); }
 
 namespace {
 
-// The system's own may differ between the nodes of one allocation.
-int note_library(dl_phdr_info* library, std::size_t /*size*/, void* /*unused*/) {
-  const std::string_view path = library->dlpi_name;
-  if (path.find('/') != std::string_view::npos && !path.starts_with("/lib") && !path.starts_with("/usr/lib"))
-    note_loaded_code(library->dlpi_name);
-  return 0;
+// ThreadSanitizer and MemorySanitizer replace dl_iterate_phdr(), and crash at a call that comes this early.
+// One that is linked into the program may export no name of its own.
+bool is_too_early() {
+  if (start_thread_sanitizer != nullptr) return true;
+  const std::span segments(reinterpret_cast<const Elf64_Phdr*>(getauxval(AT_PHDR)), getauxval(AT_PHNUM));
+  const auto table = std::ranges::find(segments, Elf64_Word{PT_PHDR}, &Elf64_Phdr::p_type);
+  if (table == segments.end()) return false;
+  const auto place =
+      reinterpret_cast<std::uintptr_t>(dl_iterate_phdr) - (getauxval(AT_PHDR) - table->p_vaddr);
+  return std::ranges::any_of(segments,
+                             [&](const Elf64_Phdr& each) { return place - each.p_vaddr < each.p_memsz; });
 }
 
 // Only the GNU C library passes these arguments.
 [[gnu::constructor]] void begin_watch(int /*count*/, char** /*arguments*/, char** environment) {
-  if (start_thread_sanitizer != nullptr) return;  // it crashes at any call that comes this early
   const int before = errno;
-  if (gnu_get_libc_version != nullptr && open_file_notebook(environment)) {
+  if (gnu_get_libc_version != nullptr && !is_too_early() && open_file_notebook(environment)) {
     note_loaded_code(reinterpret_cast<const char*>(getauxval(AT_EXECFN)));
-    dl_iterate_phdr(note_library, nullptr);
+    watch_loaded_code();
     watch_file_calls();
+    spare_other_users();
     troth_watches_files = true;
   }
   errno = before;

@@ -4,6 +4,8 @@
 
 extern "C" long syscall(long number, ...);  // NOLINT(readability-*)
 
+#define SYS_pread SYS_pread64  // NOLINT(readability-identifier-naming)
+
 // The kernel ignores the arguments that a call does not have.
 #define TROTH_SYSTEM_CALL(name)                                                        \
   long direct_##name(long, long, long, long, long, long) asm(#name);                   \
@@ -19,8 +21,8 @@ TROTH_SYSTEM_CALL(fsync)
 TROTH_SYSTEM_CALL(mmap)
 TROTH_SYSTEM_CALL(mprotect)
 TROTH_SYSTEM_CALL(munmap)
+TROTH_SYSTEM_CALL(pread)
 TROTH_SYSTEM_CALL(read)
-TROTH_SYSTEM_CALL(readlink)
 TROTH_SYSTEM_CALL(write)
 
 }  // namespace troth::runtime
