@@ -5,7 +5,7 @@ import shutil
 
 import test_resume
 import test_slurm
-from bugs import within
+from bugs import TRIGGER, within
 from harness import eventually
 from test_resume import GUEST
 from test_slurm import HOLD, NAMED, SRUN
@@ -26,6 +26,16 @@ class LostNodeTest(test_slurm.SlurmTest):
         self.lose("n1")
         self.release()
         self.assertTrue(within(20, lambda: not self.ada("squeue --noheader --states=running").stdout), "it is held")
+
+    def test_a_slow_standard_input_outlasts_a_node(self) -> None:
+        numbers = "echo 0; until test -e release; do sleep 0.1; done; seq 1000000"
+        self.batch("-- guest sum", "--nodes=3 --no-requeue", f"({numbers}) | {SRUN}")
+        eventually("the job wants its input",
+                   lambda: '"failed"' in self.ada("troth jobs --json --dir troth-slurm-*").stdout)
+        if TRIGGER:
+            self.lose("n3")
+        self.release()
+        self.assertTrue(within(30, lambda: list(self.home.glob("troth-1.*/result.txt"))), "the input has stopped")
 
     def test_a_step_outlasts_a_first_task_that_has_not_submitted(self) -> None:
         # It cannot submit while it waits to read an earlier run's note, here a pipe.
