@@ -17,6 +17,7 @@
 **Cost.** With `--resume` only: a `readlink` at each open, and the names of each listed folder. A new file beside a Python tool is refused although the tool may not import it.
 
 **What failed.** A run that was killed in its first 2 s had not noted that it was alive, so its own append was refused. It now notes that as it begins.
+To hash a linked file and close it dropped the tool's own lock on it, so such a descriptor now stays open.
 Times cannot stand for names, since a folder that is copied for each allocation has only new ones.
 
 **Left.** See [what stays the user's word](../files-on-resume.md#what-stays-the-users-word).

@@ -109,7 +109,7 @@ class WritesTest(ToolCase):
 
 class CodeTest(ToolCase):
     def give_library(self, seed: str) -> None:
-        shutil.copyfile(GUEST.parent / f"seed_{seed}/libseed.so", self.data / "libseed.so")
+        self.compile("libseed.so", f"int library_seed = {seed};", "-shared", "-fPIC")
 
     def test_a_python_module_that_has_a_cache(self) -> None:
         module = self.data / "model.py"

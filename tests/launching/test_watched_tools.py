@@ -33,6 +33,14 @@ class WatchedToolTest(test_hidden_uses.ToolCase):
     def test_a_tool_that_has_no_descriptor_left(self) -> None:
         self.assert_seed_counts("exec 3>&- 4>&-; ulimit -n 4; cat $DATA/seed")
 
+    def test_a_tool_keeps_its_lock_on_a_file_that_it_links(self) -> None:
+        (self.data / "lock.py").write_text("""import fcntl, os
+fcntl.lockf(held := open("held", "w"), fcntl.LOCK_EX)
+os.link("held", "other")
+print(open(f"/proc/self/fdinfo/{held.fileno()}").read().count("POSIX"))""")
+        self.use("$PYTHON $DATA/lock.py")
+        self.assert_resumes()
+
     @unittest.skipUnless(os.geteuid() == 0, "needs root")
     def test_a_tool_that_changes_user(self) -> None:
         (self.data / "other.py").write_text(

@@ -282,6 +282,13 @@ void with_both_paths(int folder, const char* path, int descriptor, const auto& u
   });
 }
 
+// To close any descriptor of that file would drop this process's lock.
+bool holds_lock_on(int descriptor) {
+  struct flock found {};
+  found.l_type = F_WRLCK;
+  return fcntl(descriptor, F_OFD_GETLK, &found) == 0 && found.l_pid == syscall(SYS_getpid);
+}
+
 // For a file that the job uses without opening it. Calls use(entry, file) too.
 void note_use(int folder, const char* path, const auto& use) {
   struct stat file {};
@@ -294,7 +301,7 @@ void note_use(int folder, const char* path, const auto& use) {
     use(entry, file);
     entry.write_reading(descriptor, file);
   });
-  close(descriptor);
+  if (!holds_lock_on(descriptor)) close(descriptor);
 }
 
 // Python reads FOLDER/__pycache__/NAME.TAG.pyc in place of FOLDER/NAME.py, until that changes.
