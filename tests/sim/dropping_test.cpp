@@ -138,6 +138,43 @@ TEST(Dropping, ATaskThatReturnsATrialsFutureDoesNotKeepIt) {
   run_under_faults(10, giving<started_by_tasks>(2));
 }
 
+future<Word> never_end(Word step) {
+  spend(2ms);
+  expect(step < 5000, "a trial that nobody needs runs on");
+  return spawn<never_end>(step + 1);
+}
+future<Word> start_endless(Word /*after*/) {
+  spend(20ms);
+  return spawn<never_end>(droppable, Word{0});
+}
+
+template <bool IsPinned>
+Word leave_starters(const Arguments& /*unused*/) {
+  for (Word word = 0; word < 8; ++word) spawn<start_endless>({.place = on_machine(0), .pinned = IsPinned}, word);
+  return 0;
+}
+
+future<Word> returns_it(future<Word> trial) { return trial; }
+
+// A future is returned, and turns out to be a trial's only later.
+template <bool HasHadATrial>
+Word return_it_early(const Arguments& /*unused*/) {
+  if (HasHadATrial) spawn<next_word>(droppable, Word{0});
+  spawn<returns_it>(spawn<start_endless>(spawn<long_step>(Word{0})));
+  return 0;
+}
+
+TEST(Dropping, AReturnedFutureThatNobodyReadsKeepsNoTrial) {
+  run_seeds(2, unruly(2), giving<leave_starters<true>>(0));
+  run_seeds(2, unruly(1), giving<return_it_early<true>>(0));
+}
+TEST(Dropping, DISABLED_NorDoesOneThatAStolenTaskReturned) {
+  run_seeds(2, unruly(2), giving<leave_starters<false>>(0));
+}
+TEST(Dropping, DISABLED_NorDoesOneThatWasReturnedBeforeTheFirstTrial) {
+  run_seeds(2, unruly(1), giving<return_it_early<false>>(0));
+}
+
 future<Word> hop(Word step) {
   spend(20us);
   expect(step < 20'000, "the steps outran their drop");
@@ -152,6 +189,23 @@ TEST(Dropping, StepsThatChangeMachinesDoNotOutrunTheDrop) {
   const Settings settings{.domains = 3, .shape = {1, 2}, .network = {.latency = 20us}};
   for (Program program : {giving<trials<hops_unless_first, 2>>(0), giving<search_in_a_trial>(0)}) {
     program.tasks = 5000;  // the steps of 200 ms
+    run_seeds(2, settings, program);
+  }
+}
+
+template <Word Depth>
+future<Word> search_deep_down(const Arguments& none) {
+  if constexpr (Depth == 0) {
+    return trials<hops_unless_first, 2>(none);
+  } else {
+    return spawn<search_deep_down<Depth - 1>>(droppable, none);
+  }
+}
+
+TEST(Dropping, NorDoTheyInsideManyOtherTrials) {
+  const Settings settings{.domains = 3, .shape = {1, 2}, .network = {.latency = 20us}};
+  for (Program program : {giving<search_deep_down<4>>(0), giving<search_deep_down<30>>(0)}) {
+    program.tasks = 5000;
     run_seeds(2, settings, program);
   }
 }
@@ -194,7 +248,6 @@ TEST(Dropping, EndlessTrialsStarveNeitherTheFirstNorItsReader) {
 
 task<Word> awaits_it(future<Word> endless) { co_return co_await endless; }
 future<Word> has_a_child_read_it(future<Word> endless) { return spawn<unchanged>(std::move(endless)); }
-future<Word> returns_it(future<Word> endless) { return endless; }
 
 template <auto Reader>
 task<Word> drop_a_waiting_reader(Arguments /*unused*/) {

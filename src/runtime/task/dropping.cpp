@@ -10,7 +10,7 @@ using namespace std::string_view_literals;
 
 // No exception's message has a null character.
 constexpr std::string_view dropped_text = "the task was dropped, since nobody could read its result\0"sv;
-constexpr std::size_t most_outer_scopes = 4;
+constexpr std::size_t outermost_scopes = 4;
 constexpr std::size_t most_swept_at_once = 2048;
 
 // Returns true if the task then waits for nothing, and so is the caller's. Otherwise it may become ready with
@@ -36,6 +36,14 @@ Handle retained(const Handle& scope) {
   return {scope.cell, Role::scope};
 }
 
+// How many of its spawner's scopes a new scope's tasks have. The last is left to chance, which falls fourfold
+// with each that is taken, so the count grows as the logarithm of the depth.
+std::size_t count_inherited(std::span<const Handle> outer) {
+  if (outer.size() <= outermost_scopes) return outer.size();
+  const auto zeros = static_cast<std::size_t>(std::countl_zero(hash_of(outer.back().cell->address)));
+  return zeros >= 2 * (outer.size() - outermost_scopes) ? outer.size() : outer.size() - 1;
+}
+
 bool is_inner_gate(const Task* task) { return task->spec.duty() == Duty::gate && task->scope() != nullptr; }
 
 }  // namespace
@@ -59,8 +67,7 @@ void admit_gate(Dataflow& flow, TaskSpec spec, Duty duty, GateCells cells, Epoch
 }
 
 Parcel& with_scopes(ThreadContext& context, Parcel& arguments, std::span<const Handle> outer, Cell* own) {
-  if (own != nullptr)
-    outer = outer.first(context.domain().alone() ? 0 : std::min(outer.size(), most_outer_scopes));
+  if (own != nullptr) outer = outer.first(context.domain().alone() ? 0 : count_inherited(outer));
   std::size_t buffer_bytes = 0;
   for (const Slice& slice : arguments.buffers()) buffer_bytes += slice.size;
   Parcel& longer = *context.new_bare_parcel({arguments.handle_count + outer.size() + (own != nullptr ? 1 : 0),

@@ -6,8 +6,9 @@
 // that future, it is dropped, and that sets the scope's promise to an error. Every task of the scope has a
 // handle on this promise, and is dropped in turn. A gate that runs sets it to a value, and the rest runs on.
 //
-// A task also has handles on the outermost few of the scopes around its own. A drop passes from gate to gate
-// more slowly than a chain of droppable steps can move between machines.
+// A drop passes from gate to gate more slowly than a chain of droppable steps can move between machines. So a
+// task also has handles on the outermost few of the scopes around its own, and on ever fewer of the others.
+// Every task inside such a scope has its handle, so a drop need only get as far as the next one.
 //
 // To a checkpoint, a task that is dropped has run and failed. journal/memo-and-dropping.md has the
 // alternatives.
