@@ -83,6 +83,7 @@ sim::Program program_for(const Job& job, std::vector<std::string> arguments) {
 int run(int argc, char** argv) {
   sim::Settings settings{.domains = 32, .shape = {1, 8}, .monitored = false};
   std::string trace_path;
+  size_t budget_mib = 24 << 10;
   std::vector<std::string> arguments;
   CLI::App app(
       "Runs troth-hlu on a simulated cluster, and checks its digest. Its times are not measurements.",
@@ -90,11 +91,12 @@ int run(int argc, char** argv) {
   sim::add_cluster_options(app, settings);
   app.add_option("--seed", settings.seed, "For the simulator");
   app.add_flag("--checkpoints", settings.checkpoints, "Take checkpoints, whose copies are not simulated");
+  app.add_option("--memory-mib", budget_mib, "Each machine's budget")->check(CLI::Range(1, 1 << 20));
   app.add_option("--trace", trace_path, "Write every task to this file, for tools/critical_path.py");
   app.add_option("arguments", arguments, "Those of troth-hlu, after --")->required();
   CLI11_PARSE(app, argc, argv);
   // Every machine's heap is in this one address space.
-  settings.memory_bytes = std::min(size_t{24} << 30, (size_t{8} << 40) / settings.domains);
+  settings.memory_bytes = std::min(budget_mib << 20, (size_t{8} << 40) / settings.domains);
   Options options;
   if (const auto code = parse(arguments, options)) return *code;
 

@@ -17,4 +17,8 @@
 A drop still took a sweep for each change of machine. A task now has handles on the four outermost scopes around its own, so it learns of their drops at once. That costs up to four more handles in each such task of a job on several machines, and a recursion of tiny droppable tasks takes about three times as long.
 The test is `StepsThatChangeMachinesDoNotOutrunTheDrop`.
 
-**Left.** An endless chain can still outrun the drop of a scope that lies inside four others. To carry them all would take quadratic time.
+## Inside four other scopes
+
+An endless chain could still outrun the drop of a scope that lay inside four others, and to carry them all would take quadratic time.
+So a fifth is now carried with a chance of 1/4 at each level, a sixth with 1/16, and so on, by the hash of its address. Below any scope there is then one that all deeper tasks know, and the drop need only get that far.
+At a depth of 1,000 that costs about five more handles. The test is `NorDoTheyInsideManyOtherTrials`, at depths of 4 and 30.

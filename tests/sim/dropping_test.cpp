@@ -150,7 +150,8 @@ future<Word> start_endless(Word /*after*/) {
 
 template <bool IsPinned>
 Word leave_starters(const Arguments& /*unused*/) {
-  for (Word word = 0; word < 8; ++word) spawn<start_endless>({.place = on_machine(0), .pinned = IsPinned}, word);
+  for (Word word = 0; word < 8; ++word)
+    spawn<start_endless>({.place = on_machine(0), .pinned = IsPinned}, word);
   return 0;
 }
 

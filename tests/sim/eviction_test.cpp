@@ -336,6 +336,39 @@ TEST(Eviction, ABlockThatIsUpdatedInPlaceForgetsItsCopyOnTheDisk) {
   for (const Settings& settings : {unruly(1), often_restored(1)}) run_seeds(3, cramped(settings), program);
 }
 
+// Each reader has an input of a twelfth of the budget, and then takes half of the budget for a moment.
+template <auto Read, Word Count>
+future<Word> read_greedily(const Arguments& /*unused*/) {
+  std::vector<future<Block>> blocks;
+  while (blocks.size() < Count) blocks.push_back(ready(filled(budget_bytes / 12, 1)));
+  std::vector<future<Word>> words;
+  for (const future<Block>& block : blocks) words.push_back(spawn<Read>(block));
+  return spawn<add_up>(words);
+}
+
+Word take_half(const Block& block) {
+  spend(50ms);
+  return word_of(filled(budget_bytes / 2, word_of(block)));
+}
+task<Word> await_and_take_half(future<Block> block) { co_return take_half(co_await block); }
+
+template <auto Read, Word Count>
+void expect_room_for_greedy_readers(std::uint32_t workers) {
+  run_seeds(2, cramped({.domains = 1, .shape = {1, workers}}),
+            program_of<read_greedily<Read, Count>>(Count, Count + 2));
+}
+
+TEST(Eviction, GreedyReadersFitOnTwoWorkers) {
+  expect_room_for_greedy_readers<await_and_take_half, 24>(2);
+  expect_room_for_greedy_readers<take_half, 8>(2);
+}
+TEST(Eviction, DISABLED_CoroutinesPinNoMoreThanLeavesThemRoom) {
+  expect_room_for_greedy_readers<await_and_take_half, 24>(8);
+}
+TEST(Eviction, DISABLED_NorDoTheTasksOfAJobThatHasYetToEvict) {
+  expect_room_for_greedy_readers<take_half, 8>(8);
+}
+
 }  // namespace hoard
 
 }  // namespace

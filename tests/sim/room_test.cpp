@@ -1,5 +1,6 @@
 // Jobs that fit their budget only if what is charged is what is live, nothing arrives without room, and held
 // tasks resume in a good order.
+#include "runtime/domain/names.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim {
@@ -196,6 +197,18 @@ TEST(Arrival, ARelayWithoutRoomSendsItsChildrenOn) {
   Settings settings = cluster_of(40, 1);
   settings.memory_bytes = 16 * mebibyte;
   expect_fits<all_read_all>(settings, Word{24} * 40);
+}
+
+TEST(Arrival, DISABLED_AHomeSendsFewCopiesBesideRelaysWithoutRoom) {
+  Settings settings = cluster_of(40, 1);
+  settings.memory_bytes = 16 * mebibyte;
+  Program program = program_of<all_read_all>(Word{24} * 40, 26 * 41);
+  program.watch = [copies = std::map<std::pair<rma::Peer, Word>, int>()](const Sighting& seen) mutable {
+    if (seen.is_copy() && seen.about)
+      expect(++copies[{seen.from, runtime::hash_of(*seen.about)}] <= 16, "a domain sent more than 16 copies");
+    return 0ns;
+  };
+  run_seeds(2, settings, program);
 }
 
 void set_block(promise<Block> duty, std::size_t bytes) { duty.set_value(filled(bytes, 1)); }
