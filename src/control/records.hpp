@@ -127,7 +127,7 @@ TROTH_JSON(Effort, tasks, work_seconds, fraction, parts)
 
 // A job's groups, as its dispatcher counts them.
 struct GroupTally {
-  std::string dispatcher;  // random; "" until that is in charge
+  std::string dispatcher;  // random; "" until that is in charge, and has the trunk's requests
   std::uint64_t out = 0;   // that the trunk waits for
   std::uint64_t running = 0;
   std::uint64_t recovering = 0;  // that a fault has stopped, and that are yet to run again
@@ -361,6 +361,7 @@ struct Order {
   std::string stopped_because;               // between attempts, for each keeper's EventLog
   bool gave_way = false;                     // that was no failure
   bool is_trunk = false;                     // it may have groups
+  bool inherits_groups = false;              // as in a Launch
   bool has_mail = false;                     // from before this attempt
   std::uint32_t job_width = 1;               // as in a Launch
   // These four are for a group, whose order each machine makes for itself.
@@ -373,7 +374,8 @@ struct Order {
   [[nodiscard]] bool is_abridged() const { return submission.program.hash.empty(); }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, killing_kinds)
+           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, killing_kinds,
+           inherits_groups)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

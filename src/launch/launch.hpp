@@ -154,6 +154,7 @@ struct Launch {
   std::string checkpoint_dir;        // one for the job on this machine; "" turns checkpoints off
   std::vector<Part> restore;         // the first part and this machine's; empty starts from the root task
   bool is_trunk = false;             // it may offer groups; see groups.hpp
+  bool inherits_groups = false;      // an earlier attempt's may be under way
   std::uint32_t job_width = 1;       // the job has this many times the attempt's machines
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
   bool carries_mail = false;         // the keeper knows mail.hpp
@@ -164,7 +165,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domai
                                                 listener_fd, memory_bytes, share_bytes, crowded, inputs,
                                                 input_checksums, placed_inputs, input_socket, result_dir,
                                                 segment_line, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                carries_mail, is_trunk, job_width, bundles, killing_kinds)
+                                                carries_mail, is_trunk, inherits_groups, job_width, bundles,
+                                                killing_kinds)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

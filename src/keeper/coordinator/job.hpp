@@ -160,6 +160,7 @@ class Job {
   void watch_trunk();
   void review_crew();
   void find_stray_groups();
+  [[nodiscard]] Names machines_with_groups() const;
   void note_unsaved_groups();
   void publish_crew();
   // Returns whether that is enough, so that the attempt can go on. `why` is for one that cannot.

@@ -84,6 +84,8 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.working = choice.working;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
   order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_unsaved_groups());
+  const Names with_groups = machines_with_groups();
+  order.inherits_groups = order.is_trunk && (record_.groups.out > 0 || !with_groups.empty());
   if (crew_.wants_narrow_trunk())
     order.job_width = static_cast<std::uint32_t>(std::max<std::size_t>(crew_.count_staying(), 1));
   for (const std::string& name : order.machines)
@@ -99,6 +101,7 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped
   earlier_.insert(latest_.begin(), latest_.end());
+  if (!order.is_trunk) earlier_.insert(with_groups.begin(), with_groups.end());
   latest_ = order.machines;
   latest_began_ = now();
   enter_in_history(order);
@@ -226,6 +229,7 @@ bool Job::awaits_earlier_nodes() {
     if (entry == nullptr || entry->state == "down") return true;
     const auto share = entry->report.shares.find(record_.submission.id);
     if (share == entry->report.shares.end()) return entry->state == "up";
+    if (!current_->run.order().is_trunk && !share->second.group_pids.empty()) return false;
     return share->second.pids.empty() || share->second.token == current_->run.order().token;
   });
   if (!earlier_.empty()) waiting_ = "waiting for its earlier nodes on " + *earlier_.begin() + " to stop";

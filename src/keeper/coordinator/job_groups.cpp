@@ -90,13 +90,17 @@ void Job::watch_trunk() {
   }
 }
 
-// An attempt may stop before its crew is named, and a new coordinator may not have heard of that.
-void Job::find_stray_groups() {
+Names Job::machines_with_groups() const {
   Names machines;
   for (const auto& [name, entry] : leadership_.roster.entries()) {
     if (entry.state != "down" && has_group(entry, record_.submission.id)) machines.push_back(name);
   }
-  if (!machines.empty()) crew_.replace(machines, crew_look());
+  return machines;
+}
+
+// An attempt may stop before its crew is named, and a new coordinator may not have heard of that.
+void Job::find_stray_groups() {
+  if (const Names machines = machines_with_groups(); !machines.empty()) crew_.replace(machines, crew_look());
 }
 
 void Job::review_crew() {

@@ -26,7 +26,8 @@ class Dispatcher {
   // A `groups` message of the trunk's, whose files are in `folder`.
   void take_requests(const Json& message, const fs::path& folder);
   void tick();
-  // These two are as for a GroupPlan.
+  // These three are as for a GroupPlan.
+  void presume_wants() { plan_.presume_wants(); }
   void inherit(const GroupOrder& order) { plan_.inherit(order, now()); }
   [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const {
     return plan_.checkpoints_in_use();

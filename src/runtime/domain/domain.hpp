@@ -58,7 +58,8 @@ struct Attempt {
   std::string input_socket{};
   std::shared_ptr<Disk> envelopes{};  // see launch/mail.hpp
   std::string envelope_prefix{};
-  std::uint32_t job_width = 1;  // as in a Launch
+  std::uint32_t job_width = 1;  // these two are as in a Launch
+  bool inherits_groups = false;
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 

@@ -3,6 +3,7 @@
 #include "runtime/domain/names.hpp"
 #include "runtime/promise/image.hpp"
 #include "runtime/store/block_store.hpp"
+#include "runtime/store/saved_image.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -82,9 +83,12 @@ void BundleWriter::put(Parcel& parcel, const Numbering& number_of) {
     });
   }
   for (const Slice& slice : held_) {
-    const auto [entry, is_new] = slices_.emplace(
-        std::tuple(context_.name_of(*slice.owner), offset_in_block(slice), slice.size), slices_.size());
-    out_.add(std::as_bytes(std::span(&entry->second, 1)), is_new ? bytes_of(slice) : Bytes());
+    const std::tuple key(context_.name_of(*slice.owner), offset_in_block(slice), slice.size);
+    // A restore gives each value its own copy of a small one.
+    const bool may_share = keeps_times_ || slice.size > copied_slice_bytes;
+    const std::uint32_t number = may_share ? slices_.emplace(key, written_).first->second : written_;
+    out_.add(std::as_bytes(std::span(&number, 1)), number == written_ ? bytes_of(slice) : Bytes());
+    if (number == written_) ++written_;
   }
   let_go();
 }

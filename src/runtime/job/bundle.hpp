@@ -90,7 +90,8 @@ class BundleWriter {
   const bool keeps_times_;
   // Each is written once. It is known by its block, offset and size, since a cold one has no address.
   std::map<std::tuple<BlockName, std::size_t, std::size_t>, std::uint32_t> slices_;
-  std::vector<Slice> held_;  // of the parcel that is being written
+  std::uint32_t written_ = 0;  // slices
+  std::vector<Slice> held_;    // of the parcel that is being written
   Block* read_back_ = nullptr;
 };
 

@@ -19,6 +19,7 @@ constexpr std::size_t least_groups_out = 4;
 constexpr std::size_t slight_result_bytes = 4096;
 // The program did not ask for its library's calls to wait behind all its other work.
 constexpr std::chrono::seconds patience_of_stages{1};
+constexpr std::chrono::seconds patience_of_unclaimed_stages{600};
 
 // Which of some tasks makes each promise. A task is tied to one of its own team whose future it is given.
 class Ties {
@@ -142,7 +143,10 @@ void Groups::take_in() {
   }
 }
 
-void Groups::be_patient() { patient_until_ = domain_.clock.now() + patience_of_stages; }
+void Groups::be_patient() {
+  patient_until_ =
+      domain_.clock.now() + (any_unclaimed() ? patience_of_unclaimed_stages : patience_of_stages);
+}
 
 void Groups::end_patience(bool job_is_busy) {
   take_in();
@@ -151,7 +155,7 @@ void Groups::end_patience(bool job_is_busy) {
   std::erase_if(stages, std::not_fn(is_stage));
   if (!job_is_busy && !stages.empty()) return be_patient();
   patient_until_ = Instant::max();
-  if (!has_given_up_) run_here(stages);
+  run_early(stages, "the rest of the job has been busy ever since it restarted");
 }
 
 void Groups::run_unoffered() {
@@ -166,7 +170,7 @@ void Groups::run_unoffered() {
     return std::ranges::all_of(inputs, has_come);
   };
   for (const std::vector<Task*>& set : tied_sets(unoffered_tasks())) {
-    if (std::ranges::any_of(set, has_inputs)) run_here(set);
+    if (std::ranges::any_of(set, has_inputs)) run_early(set, "droppable work may be waiting for them");
   }
 }
 
@@ -309,7 +313,13 @@ void Groups::offer(std::vector<std::vector<Task*>> sets) {
 
 void Groups::make_way() {
   if (has_given_up_) return;
-  out_.empty() ? run_here(unoffered_tasks()) : give_up("the rest of the job is short of memory");
+  const std::string_view why = "the rest of the job is short of memory";
+  out_.empty() ? run_early(unoffered_tasks(), why) : give_up(why);
+}
+
+void Groups::run_early(std::span<Task* const> tasks, std::string_view why) {
+  if (has_given_up_ || tasks.empty()) return;
+  any_unclaimed() ? give_up(why) : run_here(tasks);
 }
 
 // To a checkpoint, as with a theft, each task ends here and is spawned anew.

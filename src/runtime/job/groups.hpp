@@ -29,6 +29,10 @@ class Groups {
   void make_way();
   [[nodiscard]] bool has_offered() const { return last_serial_ != 0; }
   [[nodiscard]] bool any_out() const { return !out_.empty(); }
+  // Any withheld task may be under way in an earlier attempt's group, which only an offer claims or stops.
+  [[nodiscard]] bool any_unclaimed() const {
+    return domain_.attempt.inherits_groups && !has_offered() && any();
+  }
   [[nodiscard]] bool any_unoffered() const { return !has_given_up_ && !unoffered_.empty(); }
   // Runs here those that have their inputs, and all that are tied to them.
   void run_unoffered();
@@ -60,6 +64,8 @@ class Groups {
   void offer(std::vector<std::vector<Task*>> sets);
   GroupRequest write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files);
   void run_here(std::span<Task* const> tasks);
+  // For tasks that could have formed groups, but can wait no longer.
+  void run_early(std::span<Task* const> tasks, std::string_view why);
   [[nodiscard]] Group take_out(std::uint64_t serial);
   void open(const GroupResult& result);
   void give_up(std::string_view why);

@@ -19,6 +19,7 @@ constexpr std::chrono::milliseconds checkpoint_respite{500};
 constexpr std::chrono::milliseconds writing_gap{5};
 constexpr std::chrono::microseconds groups_gap{50'000};
 constexpr std::chrono::milliseconds patience_with_trials{500};
+constexpr std::chrono::milliseconds patience_beside_unclaimed_groups{10'000};
 constexpr std::size_t most_named = 6;
 constexpr std::chrono::seconds group_patience_for_messages{6};
 
@@ -213,9 +214,9 @@ bool Supervisor::keeps_futures_from_readers() const {
 
 // Droppable work may go on until a task beyond that border lets go of it, so both then run in the trunk.
 void Supervisor::let_trials_be_judged(Instant now) {
-  next_look_for_trials_ = keeps_futures_from_readers()
-                              ? std::min(next_look_for_trials_, now + patience_with_trials)
-                              : Instant::max();
+  const Duration patience = groups_.any_unclaimed() ? patience_beside_unclaimed_groups : patience_with_trials;
+  next_look_for_trials_ =
+      keeps_futures_from_readers() ? std::min(next_look_for_trials_, now + patience) : Instant::max();
   if (now < next_look_for_trials_ || std::exchange(asks_if_busy_, true)) return;
   waves_.ask(Inquiry::busy, {}, [this](const Answer& busy) {
     asks_if_busy_ = false;
@@ -289,7 +290,7 @@ void Supervisor::on_quiet(const Answer& answer) {
     // The cut waits for a blocked task, which may be waiting for the memory that the cut keeps.
     return waves_.ask(Inquiry::give_up, {}, [look_again](const Answer&) { look_again(); });
   }
-  if (groups_.any_out() && answer.sums[held] != 0) {
+  if ((groups_.any_out() || groups_.any_unclaimed()) && answer.sums[held] != 0) {
     return stall_breaker_.evict([this, look_again](bool room_is_coming) {
       if (!room_is_coming) groups_.make_way();
       look_again();

@@ -120,6 +120,7 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.envelopes = std::make_shared<LocalDisk>(launch.result_dir);
   attempt.envelope_prefix = launch.control_fd >= 0 ? launch::envelope_prefix : draft_prefix();
   attempt.job_width = std::max(launch.job_width, 1U);
+  attempt.inherits_groups = launch.inherits_groups;
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
   if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;

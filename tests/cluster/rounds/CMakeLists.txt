@@ -1,7 +1,10 @@
-add_executable(two_rounds two_rounds.cpp)
-target_link_libraries(two_rounds PRIVATE troth::troth)
-set_target_properties(two_rounds PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(program IN ITEMS busy_trunk two_rounds)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE troth::troth)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 
 foreach(suite IN ITEMS Rounds Trunks)
   troth_cluster_test(groups_${suite} -m unittest -v test_rounds.${suite}Test)
 endforeach()
+troth_cluster_test(groups_busy_trunks -m unittest -v test_busy_trunks.BusyTrunkTest)

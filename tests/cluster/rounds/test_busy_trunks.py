@@ -1,0 +1,72 @@
+"""A restored trunk asks for its groups again only once it is quiet. They are under way meanwhile."""
+
+import os
+import signal
+
+from harness import eventually
+from rounds.test_rounds import RoundsCase
+
+
+class BusyTrunkCase(RoundsCase):
+    def begin_groups(self, shape: str) -> str:
+        """Returns once the trunk of busy_trunk.cpp has been restored on one machine."""
+        self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
+        self.up(4, "--memory", "128M", "--grace", 1000)
+        self.troth("ready", "--machines", 4)
+        for chain in ("first", "other", "trunk"):
+            (self.scratch / chain).touch()
+        job = self.launch("busy_trunk", self.scratch, shape)
+        eventually("it narrows", lambda: (self.job(job)["groups"] or {})["trunk_machines"] == 1)
+        self.await_more(200, "other")
+        return job
+
+    def make_busy(self, shape: str) -> str:
+        job = self.begin_groups(shape)
+        self.end("first")
+        eventually("it widens", lambda: len({step.process for step in self.steps("trunk")}) > 1)
+        return job
+
+    def await_more(self, count: int, prefix: str) -> None:
+        self.await_steps(len(self.steps(prefix)) + count, prefix)
+
+    def assert_none_began_again(self, job: str) -> None:
+        for chain in ("first", "other", "trunk"):
+            (self.scratch / chain).unlink(missing_ok=True)
+        report = self.wait(job)
+        self.assertEqual([len(self.steps(f"other{index}.0 ")) for index in (1, 2)], [1, 1], "a group began again")
+        self.assertEqual((report["result"], report["groups"]["left"], report["groups"]["given_up"]), ("3", 0, ""))
+
+
+class BusyTrunkTest(BusyTrunkCase):
+    def test_stages_that_are_under_way_do_not_start_in_the_trunk_too(self) -> None:
+        job = self.make_busy("stages")
+        self.await_more(600, "other")
+        self.assert_none_began_again(job)
+
+    def test_groups_stop_before_they_run_beside_droppable_work(self) -> None:
+        job = self.make_busy("droppable")
+        first_runs = {int(step.process) for step in self.steps("other")}
+        eventually("they have stopped", lambda: not first_runs & set(self.processes()))
+        self.end("other", "trunk")
+        self.assertIn("droppable", self.wait(job)["groups"]["given_up"])
+        is_second = [int(step.process) not in first_runs for step in self.steps("other")]
+        self.assertEqual(is_second, sorted(is_second))
+
+    def test_groups_give_way_after_the_roots_machine_has_left(self) -> None:
+        job = self.make_busy("marked")
+        (offered,) = self.dir.glob("machines/*/work/*.offered")
+        keeper = self.machine(offered.parents[1].name)["keeper_pid"]
+        os.kill(keeper, signal.SIGTERM)
+        eventually("it has left", lambda: keeper not in self.processes())
+        self.await_more(100, "trunk")
+        self.await_more(600, "other")
+        self.troth("hold", job)
+        self.end("trunk")
+        self.troth("resume", job)
+        self.await_more(200, "other")
+        self.assert_none_began_again(job)
+        self.assertLess(self.repeats("other"), 100)
+        self.assertEqual(self.wait(job)["groups"]["done"], 3)
+
+    def test_arguments_that_share_a_small_buffer_are_the_same_after_a_restore(self) -> None:
+        self.assert_none_began_again(self.begin_groups("shared"))
