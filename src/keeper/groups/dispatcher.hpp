@@ -26,8 +26,7 @@ class Dispatcher {
   // A `groups` message of the trunk's, whose files are in `folder`.
   void take_requests(const Json& message, const fs::path& folder);
   void tick();
-  // These three are as for a GroupPlan.
-  void presume_wants() { plan_.presume_wants(); }
+  // These two are as for a GroupPlan.
   void inherit(const GroupOrder& order) { plan_.inherit(order, now()); }
   [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const {
     return plan_.checkpoints_in_use();

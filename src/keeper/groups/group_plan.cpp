@@ -36,19 +36,7 @@ void GroupPlan::want(const std::vector<Request>& requests) {
     } while (!wanted_.try_emplace(request.bundle.key(), ++last_turn_, request).second);
   }
   knows_wants_ = true;
-  presumes_ = false;
   is_sorted_out_ = false;
-}
-
-// As if an attempt that is over had asked for them, each with the machines that it last had.
-void GroupPlan::want_adopted() {
-  for (const auto& [id, group] : groups_) {
-    const auto width = std::max<std::size_t>(group.order.machines.size(), group.order.signal.committed.parts);
-    const double share = static_cast<double>(width) / static_cast<double>(std::max(hands_.size(), width));
-    for (const Bundle& bundle : group.order.bundles)
-      wanted_.try_emplace(bundle.key(), ++last_turn_, Request{0, bundle, share});
-  }
-  wants_are_stale_ = true;
 }
 
 void GroupPlan::end_trunk_attempt() {
@@ -108,7 +96,7 @@ void GroupPlan::adopt(const std::string& machine, const GroupOrder& order, Insta
   };
   // A holder that has returned must be told to keep what it has.
   if (is_in_charge_ && groups_.contains(order.id)) return publish(groups_.at(order.id));
-  if (is_in_charge_ && !presumes_ && !std::ranges::all_of(order.bundles, is_queued)) return;
+  if (is_in_charge_ && !std::ranges::all_of(order.bundles, is_queued)) return;
   const auto age = [](const GroupOrder& each) {
     // One from a disk has no token.
     return std::tuple(each.is_finished, each.signal.attempt, !each.token.empty(), each.machines.empty(),
@@ -176,10 +164,8 @@ void GroupPlan::advance(Instant now) {
     return hands_.at(name).report.failure_domain != hands_.at(staying_.front()).report.failure_domain;
   });
   if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
-  if (now < census_until_ || !(knows_wants_ || (presumes_ && !hands_.empty())) || !failure_.empty()) return;
-  is_in_charge_ = true;
-  if (presumes_ && !is_sorted_out_) want_adopted();
-  if (knows_wants_ && past_.groups.dispatcher.empty()) past_.groups.dispatcher = draw_();
+  if (now < census_until_ || !knows_wants_ || !failure_.empty()) return;
+  if (!std::exchange(is_in_charge_, true)) past_.groups.dispatcher = draw_();
   for (auto& [id, group] : groups_) {
     if (group.stage == Stage::running) drive(group, now);
   }
@@ -368,7 +354,7 @@ Tally GroupPlan::tally() const {
   }
   for (const auto& [name, hand] : hands_) total.peak_bytes += hand.peak_bytes;
   groups.out = wanted_.size();
-  groups.are_all_given = is_in_charge_ && !presumes_ && !wants_are_stale_ && wanted_.empty();
+  groups.are_all_given = is_in_charge_ && !wants_are_stale_ && wanted_.empty();
   if (groups.running == 0 && groups.recovering > 0)
     total.note = "its groups wait for a machine that can run them; last " + groups.last_trouble;
   return total;

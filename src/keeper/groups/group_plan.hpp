@@ -39,8 +39,6 @@ class GroupPlan {
 
   // The trunk. The first requests of an attempt replace all earlier ones.
   void want(const std::vector<Request>& requests);
-  // Until it asks, it is taken to want the groups that earlier plans have left.
-  void presume_wants() { presumes_ = !knows_wants_; }
   void end_trunk_attempt();
   void note_trunk_commit();
 
@@ -179,7 +177,6 @@ class GroupPlan {
 
   // group_plan.cpp: what is wanted, and who is given it.
   void adopt(const std::string& machine, const GroupOrder& order, Instant now);
-  void want_adopted();
   void sort_out();
   [[nodiscard]] Names find_idle(Instant now);
   [[nodiscard]] bool is_being_stopped(const Group& group) const;
@@ -246,7 +243,6 @@ class GroupPlan {
   std::map<std::string, std::pair<std::uint64_t, Request>> wanted_;  // by key, with its turn
   std::uint64_t last_turn_ = 0;
   bool knows_wants_ = false;
-  bool presumes_ = false;
   bool is_in_charge_ = false;  // it has begun to give orders
   bool wants_are_stale_ = false;
   std::deque<std::string> queue_;  // keys that no group has

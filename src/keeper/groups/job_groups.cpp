@@ -4,12 +4,6 @@
 
 namespace troth::keeper {
 
-namespace {
-
-constexpr unsigned patience_ticks = 10;  // with a trunk that is yet to ask for its groups again
-
-}  // namespace
-
 Order JobGroups::order() const {
   const Json* const entry = tree_.find(board_key(order_prefix, job_));
   return entry != nullptr ? entry->get<Order>() : Order();
@@ -59,28 +53,9 @@ void JobGroups::follow_board() {
 void JobGroups::tick() {
   if (hand_) hand_->tick();
   if (dispatcher_) dispatcher_->tick();
-  undispatched_ticks_ = lacks_dispatcher() ? undispatched_ticks_ + 1 : 0;
-  if (undispatched_ticks_ > patience_ticks || (undispatched_ticks_ > 0 && signal().paused))
-    with_dispatcher([this] { dispatcher_->presume_wants(); });
-}
-
-bool JobGroups::lacks_dispatcher() const {
-  if (dispatcher_ || trunk_() == nullptr || !trunk_()->share().started) return false;
-  const Json* const entry = tree_.find(board_key(order_prefix, job_));
-  if (entry == nullptr || !entry->value("inherits_groups", false) ||
-      entry->at("machines").at(0) != machine_.self.name)
-    return false;
-  const Signal latest = signal();
-  return latest.started && entry->at("attempt") == latest.attempt;
 }
 
 void JobGroups::on_requests(const Json& message, const fs::path& folder) {
-  with_dispatcher([this, message, folder, token = trunk_()->share().token] {
-    if (trunk_() != nullptr && trunk_()->share().token == token) dispatcher_->take_requests(message, folder);
-  });
-}
-
-void JobGroups::with_dispatcher(const Action& action) {
   const std::string& identity = trunk_()->share().identity;
   if (!dispatcher_ || dispatcher_->identity() != identity) {
     const Order now = order();
@@ -91,7 +66,11 @@ void JobGroups::with_dispatcher(const Action& action) {
     held_requests_.reset();
     if (now.attempt > 1) inherit_groups();
   }
-  held_requests_ ? held_requests_->push_back(action) : action();
+  const Action take = [this, message, folder, token = trunk_()->share().token] {
+    if (dispatcher_ && trunk_() != nullptr && trunk_()->share().token == token)
+      dispatcher_->take_requests(message, folder);
+  };
+  held_requests_ ? held_requests_->push_back(take) : take();
 }
 
 void JobGroups::inherit_groups() {

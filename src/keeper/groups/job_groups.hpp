@@ -1,6 +1,5 @@
 // All that one machine does for one job's groups. It makes a Hand when a dispatcher calls, and a Dispatcher
-// when the trunk here asks for groups, or is too busy to ask for those that it inherits. For the loop's
-// thread only.
+// when the trunk here asks for groups. For the loop's thread only.
 #pragma once
 
 #include "keeper/groups/dispatcher.hpp"
@@ -45,10 +44,7 @@ class JobGroups {
   // attempts there is then none.
   [[nodiscard]] std::optional<Crew> crew(const Order& order) const;
   [[nodiscard]] Attempt::Addresses addresses() const;
-  // Makes one if need be. `action` waits until that has inherited what it can.
-  void with_dispatcher(const Action& action);
   void inherit_groups();
-  [[nodiscard]] bool lacks_dispatcher() const;
 
   Machine& machine_;
   const Tree& tree_;
@@ -60,7 +56,6 @@ class JobGroups {
   std::unique_ptr<Dispatcher> dispatcher_;
   // The trunk's requests, while a new dispatcher is yet to hear of the checkpoints outside its crew.
   std::shared_ptr<std::vector<Action>> held_requests_;
-  unsigned undispatched_ticks_ = 0;
   Lifetime lifetime_;
 };
 

@@ -1,8 +1,5 @@
 """A restored trunk asks for its groups again only once it is quiet. They are under way meanwhile."""
 
-import os
-import signal
-
 from harness import eventually
 from rounds.test_rounds import RoundsCase
 
@@ -51,22 +48,6 @@ class BusyTrunkTest(BusyTrunkCase):
         self.assertIn("droppable", self.wait(job)["groups"]["given_up"])
         is_second = [int(step.process) not in first_runs for step in self.steps("other")]
         self.assertEqual(is_second, sorted(is_second))
-
-    def test_groups_give_way_after_the_roots_machine_has_left(self) -> None:
-        job = self.make_busy("marked")
-        (offered,) = self.dir.glob("machines/*/work/*.offered")
-        keeper = self.machine(offered.parents[1].name)["keeper_pid"]
-        os.kill(keeper, signal.SIGTERM)
-        eventually("it has left", lambda: keeper not in self.processes())
-        self.await_more(100, "trunk")
-        self.await_more(600, "other")
-        self.troth("hold", job)
-        self.end("trunk")
-        self.troth("resume", job)
-        self.await_more(200, "other")
-        self.assert_none_began_again(job)
-        self.assertLess(self.repeats("other"), 100)
-        self.assertEqual(self.wait(job)["groups"]["done"], 3)
 
     def test_arguments_that_share_a_small_buffer_are_the_same_after_a_restore(self) -> None:
         self.assert_none_began_again(self.begin_groups("shared"))
