@@ -1,0 +1,15 @@
+# A remark on an axis or a length was ignored for a small letter, a year or a datum
+
+**Found by** a model testing the solver's readers.
+
+**How it showed.** `Die Z-Achse zeigt nach unten` was an error, but with `z-Achse` the depths were solved as heights. So they were under `Eje Z hacia abajo (2021)` and `Z轴向下为正`. `Valores em pés abaixo do zero` was solved in metres.
+
+**Cause.** Each guard that [spares titles](../remarks-in-any-language.md) was too wide. A small letter might be a word, any number made the line a setting, `UTM` and `MSL` counted as English, and a short length inside a clause was put down to chance. A letter with no blank after it was never seen.
+
+**Fix.** In `unread.cpp`, a letter beside a word for an axis or a direction is judged by its own clause, past those guards. Names of datums belong to no language. A short length counts after "in".
+
+**Wrong guess.** That any letter that opens a clause is an axis. That takes in `Grid 7, X pixel size (10 m)`, since the reader knows few English words.
+
+**Still open.** Those words are a list. Without one of them the guards hold, so `Z lefelé mutat, 2021` passes for a title.
+
+**Test.** `statements_test.cpp`, with the new lines in `remarks/`.
