@@ -8,7 +8,7 @@
 It had been put down to the floor for rounding in the [error's estimate](solver-faint-column.md), but columns down to 1e-14 pass that.
 
 **Fix.** Once all else has failed, `evened.hpp` scales the columns and then the rows by powers of two, and factors that. The scaled solution's error counts as if it all lay on the faintest column.
-So a load is refused only if its own last digits would move the solution by about the tolerance.
+So a load is refused if its own last digits would move the solution by about the tolerance, and in [a few other cases](solver-huge-row-and-column.md).
 
 **Wrong guess.** That one order serves. With a kernel of short range, a huge row sets the scale of only the columns near it, and a later tester found that still refused. So the rows go first in a second try.
 

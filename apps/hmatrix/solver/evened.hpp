@@ -5,11 +5,15 @@
 // is largest, so it counts for x as if it did.
 //
 // The order matters for a kernel of short range: with the columns first, a huge row shrinks those near it.
+// With a huge column too, neither order serves, so the last try starts from paired_scales.hpp.
 #pragma once
 
-#include "hmatrix/solver/factorization.hpp"
+#include "hmatrix/solver/paired_scales.hpp"
 
 namespace hmatrix::detail {
+
+// If `rows` fails on an uneven matrix, `pairs` follows.
+enum class EvenFirst : std::uint8_t { columns, rows, pairs };
 
 template <Operator Op>
 class Evened {
@@ -18,11 +22,11 @@ class Evened {
 
   // A task. `failed` is what the matrix gave as it is, which stands if evening would change little.
   static troth::future<Refined<T>> start(troth::team team, const Factorization<Op>& lu, Sense sense,
-                                         double tolerance, const Vectors<T>& b, bool rows_first,
+                                         double tolerance, const Vectors<T>& b, EvenFirst first,
                                          const Refined<T>& failed) {
     if (failed.quality.meets(tolerance)) return troth::ready(failed);
-    return troth::spawn<factor_again>(Work{sense, tolerance, b}, lu, b.front(), failed,
-                                      troth::spawn<even_out>({.team = team}, lu.matrix, rows_first));
+    return troth::spawn<factor_again>(Work{sense, tolerance, b}, team, first, lu, b.front(), failed,
+                                      troth::spawn<even_out>({.team = team}, lu.matrix, first));
   }
 
  private:
@@ -50,8 +54,10 @@ class Evened {
     }
   };
 
-  static troth::future<Op> even_out(const Hierarchy<Op>& matrix, bool rows_first) {
+  static troth::future<Op> even_out(const Hierarchy<Op>& matrix, EvenFirst first) {
     troth::future<Op> op = matrix.op;
+    if (first == EvenFirst::pairs) op = troth::spawn<PairedScales<Op>::start>(matrix, op);
+    const bool rows_first = first == EvenFirst::rows;
     for (const bool rows : {rows_first, !rows_first}) {
       const Direction lines = rows ? Direction::across : Direction::down;
       op = troth::spawn<with_scales>(
@@ -69,9 +75,7 @@ class Evened {
     std::vector<double> sizes(block.rows.size());
     op.entries(block).for_each_tile([&](Index row, Index /*column*/, View<T> tile) {
       for (Index j = 0; j < tile.columns; ++j) {
-        for (Index i = 0; i < tile.rows; ++i)
-          sizes[row + i] = worse(sizes[row + i],
-                                 std::max(std::abs(std::real(tile(i, j))), std::abs(std::imag(tile(i, j)))));
+        for (Index i = 0; i < tile.rows; ++i) sizes[row + i] = worse(sizes[row + i], larger_part(tile(i, j)));
       }
     });
     for (double& size : sizes) size = std::isnormal(size) ? std::ldexp(1.0, -std::ilogb(size)) : INFINITY;
@@ -82,6 +86,10 @@ class Evened {
     Scales scales(op.indices.size());
     double* out = scales.mutable_data();
     for (const std::vector<double>& panel : panels) out = std::ranges::copy(panel, out).out;
+    const std::span earlier = scales_of(op, lines);
+    std::ranges::transform(earlier, scales.span(), scales.mutable_data(), [](double one, double other) {
+      return std::isnormal(one * other) ? one * other : INFINITY;
+    });
     (lines == Direction::down ? op.column_scales : op.row_scales) = std::move(scales);
     return op;
   }
@@ -90,17 +98,21 @@ class Evened {
     return (lines == Direction::down ? op.column_scales : op.row_scales).span();
   }
 
-  static troth::future<Refined<T>> factor_again(const Work& work, Factorization<Op> lu,
-                                                const Matrix<T>& panel, const Refined<T>& failed,
-                                                const Op& op) {
+  static troth::future<Refined<T>> factor_again(const Work& work, troth::team team, EvenFirst first,
+                                                const Factorization<Op>& lu, const Matrix<T>& panel,
+                                                const Refined<T>& failed, const Op& op) {
     const auto rows = std::ranges::minmax(op.row_scales.span());
     const auto columns = std::ranges::minmax(op.column_scales.span());
-    if (std::max(rows.max, 1.0) * std::max(columns.max, 1.0) > most_magnified ||
-        std::max(rows.max / rows.min, columns.max / columns.min) < least_spread)
-      return troth::ready(failed);
-    lu.matrix.op = troth::ready(op);
-    const auto finer = FinerFactors<Op>::start(lu, {panel.columns});
-    return troth::spawn<attempt>(work, finer.team, finer.lu, work.tolerance);
+    if (std::max(rows.max / rows.min, columns.max / columns.min) < least_spread) return troth::ready(failed);
+    troth::future<Refined<T>> refined = troth::ready(failed);
+    if (std::max(rows.max, 1.0) * std::max(columns.max, 1.0) <= most_magnified) {
+      Factorization<Op> even = lu;
+      even.matrix.op = troth::ready(op);
+      const auto finer = FinerFactors<Op>::start(even, {panel.columns});
+      refined = troth::spawn<attempt>(work, finer.team, finer.lu, work.tolerance);
+    }
+    if (first != EvenFirst::rows) return refined;
+    return troth::spawn<start>(team, lu, work.sense, work.tolerance, work.b, EvenFirst::pairs, refined);
   }
 
   static troth::future<Refined<T>> attempt(const Work& work, troth::team team, const Factorization<Op>& lu,

@@ -27,9 +27,9 @@ class FurtherSolve {
     auto refined =
         troth::spawn<refined_of>(solve_by_entries(proved.team, proved.lu, sense, proved.tolerance, b));
     if constexpr (requires { &Op::column_scales; }) {
-      for (const bool rows_first : {false, true})
-        refined = troth::spawn<Evened<Op>::start>(proved.team, proved.lu, sense, proved.tolerance, b,
-                                                  rows_first, refined);
+      for (const EvenFirst first : {EvenFirst::columns, EvenFirst::rows})
+        refined = troth::spawn<Evened<Op>::start>(proved.team, proved.lu, sense, proved.tolerance, b, first,
+                                                  refined);
     }
     return refined;
   }

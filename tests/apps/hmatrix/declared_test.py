@@ -148,6 +148,23 @@ class Small(TableCase):
             done = self.run_program(points, rows[:, None] * even * columns, rows * load, 1e-4, 64, 1024)
             self.assert_solved(done, np.linalg.solve(even, load) / columns, 1e-4)
 
+    def test_so_are_huge_rows_and_columns_together(self) -> None:
+        random = np.random.default_rng(0)
+        points = square(random, 600)
+        near = np.maximum(1 - distances(points) / 0.3, 0) ** 2
+        seventh, eighth = (np.where(np.arange(600) == line, 1e20, 1) for line in (7, 8))
+        half, load = np.where(points[:, 0] < 0.5, 1e20, 1), np.sin(9 * points[:, 0])
+        cases = [(seventh, seventh), (seventh, eighth), (half, half), (half, 1 / half),
+                 10 ** random.uniform(-60, 60, (2, 600))]
+        for case, (rows, columns) in enumerate(cases):
+            for skewed_adjoint in (0, 1):
+                with self.subTest(case=case, skewed_adjoint=skewed_adjoint):
+                    even = near * (1 + skewed_adjoint * (points[:, :1] - points[:, 0])) + np.eye(600)
+                    matrix = rows[:, None] * even * columns
+                    done = self.run_program(points, matrix.T if skewed_adjoint else matrix, rows * load, 1e-4, 64, 256,
+                                            *["adjoint"] * skewed_adjoint)
+                    self.assert_solved(done, np.linalg.solve(even, load) / columns, 1e-4)
+
     def test_an_unknown_that_the_loads_last_digit_decides_is_refused(self) -> None:
         points = square(np.random.default_rng(1), 600)
         matrix = 1 / (0.01 + distances(points)) * np.r_[1e-30, np.ones(599)]
