@@ -16,5 +16,5 @@ These were mended: [a user's own `work/`](bugs/keeper-erases-folders.md), [a dam
 
 ## A result that 0.2.0 deleted, in one keeper's folder
 
-No fix is possible. Take a machine that stops while a job is done. In one history the job is then deleted, and in the other it is not. The machine's folder has the same bytes in both,
+If a catalog in the folders saw the deletion, [it is read](bugs/stale-stored-result.md). Otherwise no fix is possible. Take a machine that stops while a job is done. In one history the job is then deleted, and in the other it is not. The machine's folder has the same bytes in both,
 so a reader of that folder gives the result in both or in neither. Earlier releases' results must stay readable, so it gives it.

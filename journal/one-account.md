@@ -15,7 +15,7 @@ The rows are made at each question and are not stored, so they cannot drift from
 | Groups' checkpoints in the catalog | Thousands of groups commit without the coordinator, which is why they exist |
 | Let the dispatcher move groups' checkpoints | A held job may have none, and it reaches only its crew |
 
-Repair and release still go by the replicators, of which the account is a view. A crew decides by itself when a machine stops running groups, but that no longer lets the machine go.
+Repair and release still go by the replicators, of which the account is a view. The scrubber checks every kept file, whatever needs it, and [a patrol](bugs/held-checkpoint-not-repaired.md) checks the parts of checkpoints that the account counts. A crew decides by itself when a machine stops running groups, but that no longer lets the machine go.
 
 ## Tests
 

@@ -9,3 +9,10 @@
 **Tests.** `test_a_job_that_began_with_no_spare_takes_one`.
 
 **Cost.** One more attempt.
+
+## Still open
+
+Both have tests in tests/open/test_copies.py. Neither had a prototype.
+
+- While one of two machines sits out, as with a full disk, the other's checkpoints commit with one copy, and the first drops its older one. A model found that while testing `forget`. Refusing those commits would leave the job no new checkpoint for as long as the fault lasts.
+- A group on one machine has one partner, even where a trunk would have two or more. Its runtime paces cuts and shares the disk by the size of the group, so more partners need a change there too.

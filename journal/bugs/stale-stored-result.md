@@ -40,5 +40,7 @@
 - **Found by** a model listing what this entry had left.
 - **Fix.** Among several keepers' folders, none of which has heard what stands, a result that names no life and has one copy is refused by its id. The message gives the name under which it can be read.
 - **Test.** tests/cluster/fences/test_earlier_releases.py.
-- **Left.** If both copies outlasted the deletion, or one keeper's folder is read alone, its files are the same as if the job stood. Only a majority of the catalog can tell, which takes a running cluster.
+- **Second fix.** Both copies outlast a deletion that is followed at once by a stop. So the reader also opens the newest catalog in those folders, in files or in etcd, and refuses the id in the same way unless that lists the result. Three tests in tests/releases/test_deletions.py show it.
+- **Cost.** A folder whose catalog is older than the job gives its result only by that name.
+- **Left.** Folders with no catalog that saw the deletion [cannot tell](../custody-leads.md#a-result-that-020-deleted-in-one-keepers-folder).
   A refusal after a restore loses nothing, and ends when the cluster starts.

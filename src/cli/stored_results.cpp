@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "catalog/etcd_process.hpp"
 #include "cli/receipts.hpp"
 #include "folder/blob_store.hpp"
 #include "folder/config.hpp"
 #include "folder/set_aside.hpp"
+#include "keeper/membership/ledger.hpp"
 
 namespace troth::cli {
 
@@ -52,15 +54,47 @@ void collect(const fs::path& folder, int depth, Found& found) {
 
 fs::path keeper_of(const fs::path& copy) { return copy.parent_path().parent_path().parent_path(); }
 
+std::string hash_of_copy(const fs::path& copy) { return copy.extension().string().erase(0, 1); }
+
+std::string cluster_named_in(const fs::path& folder) {
+  const Json settings =
+      Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
+  return settings.is_object() ? settings.value("cluster", "") : "";
+}
+
 // Whether the copy was kept by `cluster`, of which `member` is a keeper's folder.
 bool is_of_cluster(const fs::path& copy, const std::string& cluster, const fs::path& member) {
   const fs::path folder = keeper_of(copy);
-  const Json settings =
-      Json::parse(keeper::read_text(folder / keeper::config_file).value_or(""), nullptr, false);
-  if (settings.is_object() && !settings.value("cluster", "").empty()) return settings["cluster"] == cluster;
+  if (const std::string named = cluster_named_in(folder); !named.empty()) return named == cluster;
   // Folders from 0.2.0 and before name none, but `troth up` made a cluster's side by side.
   const fs::path row = folder.parent_path();
   return row == member.parent_path() && (row.filename() == "machines" || row.filename() == "hosts");
+}
+
+// Versions whose results name no life left no trace of a deletion, except that the job's record went. False
+// if none of these folders has that cluster's catalog. `copies` are of one result.
+bool newest_catalog_lacks(const Found& found, const std::map<fs::path, std::string>& copies) {
+  const auto progress = [](const catalog::Copy& each) {
+    return std::tuple(each.layout.era, each.last_write, each.table.version);
+  };
+  std::optional<catalog::Copy> newest;
+  for (const fs::path& folder : found.keepers) {
+    const auto is_akin = [&](const auto& each) {
+      return keeper_of(each.first) == folder || is_of_cluster(each.first, cluster_named_in(folder), folder);
+    };
+    try {
+      if (std::ranges::none_of(copies, is_akin)) continue;
+      std::optional<catalog::Copy> held = catalog::read_stopped_holder(folder / keeper::catalog_folder);
+      if (held && (!newest || progress(*held) > progress(*newest))) newest = std::move(held);
+    } catch (const std::exception&) {
+      continue;  // it was no holder, or cannot tell
+    }
+  }
+  if (!newest) return false;
+  const fs::path& copy = copies.begin()->first;
+  const catalog::Record& job =
+      newest->table.records[keeper::board_key(keeper::job_prefix, copy.stem().string())];
+  return job.value.find(hash_of_copy(copy)) == std::string::npos;
 }
 
 std::optional<fs::path> sound_copy_of(const Found& found, const fs::path& name) {
@@ -81,8 +115,6 @@ void fill_from_folders(const Found& found, const std::string& job, const keeper:
                   "the cluster, or give a folder that has every keeper's",
                   job, keeper::kept_name(job, filling.segment)));
 }
-
-std::string hash_of_copy(const fs::path& copy) { return copy.extension().string().erase(0, 1); }
 
 // What `troth result` would take for each.
 std::string list_names(const std::map<fs::path, std::string>& results, const std::set<fs::path>& set_aside) {
@@ -219,9 +251,11 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
         "the cluster is not running, and job {} was not done when these folders last heard of it", job));
   const std::string names = list_names(copies, fates.set_aside);
   if (name.key != hash_of_copy(copies.begin()->first)) disown_outlived(found, has_one_past, fates);
-  // A done job has two copies. Versions whose results name no life left no other trace of a deletion.
-  if (name.key.empty() && copies.size() == 1 && copies.begin()->second.empty() && !fates.know_standing &&
-      found.keepers.size() > 1) {
+  const auto may_be_deleted_unnoted = [&] {
+    return name.key.empty() && copies.begin()->second.empty() && !fates.know_standing;
+  };
+  // A done job has two copies.
+  if (may_be_deleted_unnoted() && copies.size() == 1 && found.keepers.size() > 1) {
     throw std::runtime_error(
         fmt::format("{} has only one copy of job {}'s result, which an earlier version may have deleted "
                     "while that machine "
@@ -254,6 +288,12 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
   for (const auto& [copy, life] : copies) {
     if (copy.filename() != copies.begin()->first.filename())
       throw std::runtime_error(fmt::format("job {} has several results; give one of {}", job, names));
+  }
+  if (may_be_deleted_unnoted() && newest_catalog_lacks(found, copies)) {
+    throw std::runtime_error(
+        fmt::format("the catalog in {} does not list job {}'s result, which an earlier version may have "
+                    "deleted; start the cluster, or give {}",
+                    dir.string(), job, names));
   }
   const auto fill = [&](const std::vector<keeper::Filling>& fillings) {
     for (const keeper::Filling& filling : fillings) fill_from_folders(found, name.id, filling);

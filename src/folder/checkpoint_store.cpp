@@ -270,13 +270,21 @@ bool CheckpointStore::check(const std::string& job, const SavedPart& part, const
   return false;
 }
 
-void CheckpointStore::reread(const std::string& job, const Checkpoint& checkpoint) {
+void CheckpointStore::reread(const std::string& job, const Checkpoint& checkpoint, Rereading reading) {
+  std::error_code gone;  // which gives the earliest time
   for (const SavedPart& part : parts_of(job, checkpoint)) {
+    const fs::file_time_type indexed = fs::last_write_time(index_of(job, part), gone);
+    if (gone && reading == Rereading::changed) continue;
+    fs::file_time_type latest = indexed;
     for (const auto& [name, bytes] : part.files) {
-      if (!has_file(job, name, bytes)) continue;
+      const fs::file_time_type written = fs::last_write_time(files_of(job) / name, gone);
+      if ((reading == Rereading::changed && written <= indexed) || !has_file(job, name, bytes)) continue;
       evict(files_of(job) / name);
       (void)check(job, part, name);
+      latest = std::max(latest, written);
     }
+    // So a file that was only touched is read once.
+    if (latest > indexed) fs::last_write_time(index_of(job, part), latest, gone);
   }
 }
 

@@ -36,15 +36,19 @@ struct SavedPart {
   std::pair<std::size_t, std::string> messages{};  // see MessageMark
   // Of its files as they were saved, unless an earlier release did that.
   std::map<std::string, std::string> hashes{};
+  std::string sources{};  // see digest_of_sources(); "" if an earlier release saved it
 };
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
-           memory_bytes, messages, hashes)
+           memory_bytes, messages, hashes, sources)
 
 // A file that an earlier part has, and a new one needs too, is gone or has another size.
 class DamagedFile : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
+
+// A file counts as changed if it is younger than the index of its part.
+enum class Rereading : std::uint8_t { changed, all };
 
 class CheckpointStore {
  public:
@@ -92,8 +96,8 @@ class CheckpointStore {
   void condemn(const std::string& job, const SavedPart& part, const std::string& file);
   // Returns whether that file of the part reads right, and condemns it otherwise.
   [[nodiscard]] bool check(const std::string& job, const SavedPart& part, const std::string& file);
-  // Checks all the files of a checkpoint, from the disk.
-  void reread(const std::string& job, const Checkpoint& checkpoint);
+  // Checks files of a checkpoint, from the disk.
+  void reread(const std::string& job, const Checkpoint& checkpoint, Rereading reading = Rereading::all);
   void remove(const std::string& job);
 
   // Gives the other machine the parts, sending only the files that it lacks.

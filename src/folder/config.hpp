@@ -69,6 +69,7 @@ inline constexpr const char* retired_file = "retired";
 inline constexpr const char* lock_file = "keeper.lock";
 inline constexpr const char* log_file = "keeper.log";
 inline constexpr const char* credentials_folder = "credentials";
+inline constexpr const char* catalog_folder = "catalog";
 inline constexpr const char* kept_folder = "kept";
 
 // Returns nothing if the file is missing. Throws if it is damaged, another account's, or of another version.

@@ -81,6 +81,7 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
       stray.segments = header.value("segments", stray.segments);
       stray.token = header.value("token", "");
       if (header.contains("mail")) stray.emitted = header["mail"].value("emitted", stray.emitted);
+      if (header.contains("mail")) stray.sent = header["mail"].value("sent", stray.sent);
       if (header.value("annex", "") == emitted_annex) stray.emitted[header.at("name")] = stray.blob.hash;
     });
   }

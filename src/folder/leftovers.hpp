@@ -66,9 +66,10 @@ struct Stray {
   bool is_sound = false;
   bool is_damaged = false;
   std::map<std::string, std::string> emitted{};  // hashes by name: those that a result names, or its own
+  std::map<std::string, std::string> sent{};     // the same, of the messages that a result names
 };
 TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path, is_annex,
-           segments, token, is_sound, is_damaged, emitted)
+           segments, token, is_sound, is_damaged, emitted, sent)
 
 struct Sorting {
   std::set<std::string> spent;

@@ -34,6 +34,12 @@ Json parse_header(std::string_view line) {
 
 }  // namespace
 
+std::string digest_of_sources(const Whereabouts& whereabouts) {
+  Checksum checksum;
+  for (const auto& [job, result] : whereabouts.results) checksum.add(job + "=" + result.hash + "\n");
+  return whereabouts.results.empty() ? "" : checksum.blob().hash;
+}
+
 std::string segment_line(const Order& order) {
   return launch::annex_line("segment", order.submission.id, order.life, {{"token", order.token}});
 }
@@ -54,6 +60,7 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, c
               {"files", Json::array()}};
   // An earlier release did not note where a job's files came from.
   if (!order.submission.origins.empty()) header["inputs"] = list_inputs(order.submission);
+  if (!order.whereabouts.results.empty()) header["sources"] = digest_of_sources(order.whereabouts);
   if (!mail.emitted.empty()) header["files_emitted"] = mail.emitted.size();
   for (const Json& file : done.value("files", Json::array()))
     header["files"].push_back(
@@ -117,6 +124,7 @@ void ResultReader::read_header() {
   result_.life = header.value("life", "");
   result_.emitted_files = header.value("files_emitted", std::size_t{0});
   if (header.contains("mail")) result_.mail = header["mail"].get<ResultMail>();
+  result_.sources = header.value("sources", "");
   if (!folder_) return;
   result_.inputs = header.contains("inputs") ? JobInputs(header["inputs"]) : JobInputs::unknown();
   std::set<fs::path> taken;

@@ -3,6 +3,8 @@
 //   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...],
 //    "inputs": INPUTS, "files_emitted": N, "mail": {"emitted": {NAME: HASH, ...}, "sent": {...}}}
 //
+// A job that reads other jobs' results also has "sources", which is their digest.
+//
 // launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack,
 // as they do "mail". The count of emitted files is left out if it is 0. No key may sort before "files", by
 // which a head is known.
@@ -35,6 +37,10 @@ struct ResultMail {
 };
 TROTH_JSON(ResultMail, emitted, sent)
 
+// Of the other jobs' results that an attempt reads, or "" if it reads none. Those jobs can end in another way
+// after the catalog has gone back.
+[[nodiscard]] std::string digest_of_sources(const Whereabouts& whereabouts);
+
 // The first line of each segment that the attempt writes.
 [[nodiscard]] std::string segment_line(const Order& order);
 
@@ -51,6 +57,7 @@ struct Unpacked {
   std::string life;  // of its job, or ""
   std::size_t emitted_files = 0;
   std::optional<ResultMail> mail;
+  std::string sources;  // their digest
 };
 
 // How files wait for their names.

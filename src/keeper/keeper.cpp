@@ -29,7 +29,6 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t remembered_peers = 8;
-constexpr const char* catalog_folder = "catalog";
 
 // `--machines` may be given to every machine, and to one that returns with an empty disk. Only the first of
 // the --join addresses founds the cluster, and only if none of the others is in one already.

@@ -263,7 +263,8 @@ Json Requests::compute(const Json& request) {
   if (type == "audit") return AttemptAudit::serve(machine_, request);
   if (type == "reread_parts") {
     const std::string job = plain_name(request.at("job"));
-    machine_.checkpoints.reread(job, request.at("checkpoint"));
+    machine_.checkpoints.reread(job, request.at("checkpoint"),
+                                request.value("changed", false) ? Rereading::changed : Rereading::all);
     Json parts = Json::array();
     for (const SavedPart& part : machine_.checkpoints.parts_of(job, request["checkpoint"]))
       parts.push_back(part.domain);
@@ -509,11 +510,20 @@ Json Requests::keep(const Json& request) {
   });
   const bool provisional = request.value("provisional", false);
   const std::vector<Blob> marked = provisional ? blobs : request.value("unrecorded", std::vector<Blob>());
+  Json answer = Json::object();
   const auto keep_blob = [&](const Blob& blob) {
     if (!fs::exists(machine_.dir() / kept_folder / "node0" / kept_name(job, blob)))
       made.push_back(kept_name(job, blob));
     for (unsigned node = 0; node < paths.size(); ++node) {
-      const std::string path = machine_.blobs.keep(job, blob, node, stamp, sources);
+      std::string path;
+      try {
+        path = machine_.blobs.keep(job, blob, node, stamp, sources);
+      } catch (const std::runtime_error& error) {
+        if (node == 0 || !marked.empty()) throw;
+        answer["shortfall"] = error.what();  // the first copies are sound all the same
+        paths.pop_back();
+        break;
+      }
       if (!request.at("is_result") || is_early(life)) nameless.push_back(blob.hash);
       if (node == 0 && request.at("is_result") && !is_early(life))
         machine_.annex_notes.add(job, life, blob.hash, path);
@@ -523,7 +533,6 @@ Json Requests::keep(const Json& request) {
       unmark_provisional(machine_.dir(), kept_names(job, {blob}));
     if (request.at("is_result")) machine_.blobs.drop_cached(blob);
   };
-  Json answer = Json::object();
   const std::shared_lock keeping(keeping_);
   mark_provisional(machine_.dir(), kept_names(job, marked));
   for (const Blob& blob : blobs) {
@@ -547,7 +556,8 @@ Json Requests::keep(const Json& request) {
     answer["missing"].push_back(blob.hash);
     if (!request.at("is_result")) break;  // a job needs all of its inputs
   }
-  return answer.empty() ? Json{{"paths", paths}} : answer;
+  if (!answer.contains("missing")) answer["paths"] = paths;
+  return answer;
 }
 
 Json Requests::on_loop(const std::function<void(const Reply&)>& action) {

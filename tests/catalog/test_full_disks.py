@@ -63,6 +63,17 @@ class FillingDisks(IsolatedCase):
     def test_so_they_are_in_etcd(self) -> None:
         self.assert_deletes(3)
 
+    def test_one_of_two_machines_is_forgotten_although_the_others_disk_is_full(self) -> None:
+        self.up_apart(2, "200m")
+        self.wait(job := self.submit())
+        (other,) = self.bystanders()
+        self.kill_machines(other)
+        with filling(*map(self.folder, set(self.names) - {other})):
+            for _ in range(2):  # once it is alone, it has no room for a second copy
+                self.troth("forget", other)
+            eventually("status says so", lambda: "the result lacks a copy" in self.job(job)["note"])
+            self.assertEqual(self.troth("result", job), "hello\n")
+
     def test_the_catalog_opens_after_a_restart_on_nearly_full_disks(self) -> None:
         folders = [self.folder(f"m{index}") for index in range(3)]
         for folder in folders:

@@ -5,7 +5,7 @@ import unittest
 import test_releases
 from harness import eventually, files_with
 from isolation import isolate
-from record import TOKENS
+from record import TEXTS, TOKENS
 
 
 class LeftoverTest(test_releases.ReleasesTest):
@@ -20,6 +20,29 @@ class LeftoverTest(test_releases.ReleasesTest):
         self.troth("delete", "talking")
         self.troth("down")
         self.assertEqual(files_with(TOKENS["talking"], self.dir), [])
+
+    def assert_deleted_result_is_refused(self, archive: str) -> None:
+        """Such a release took the job's record away at once, and its copies some seconds later."""
+        self.unpack(test_releases.HERE / archive)
+        copies = list(self.dir.glob("machines/*/kept/*/short.*"))
+        self.assertEqual(len(copies), 2)
+        content = copies[0].read_bytes().replace(b'"short"', b'"gone"')
+        digest = test_releases.blob_hash(content)
+        for copy in copies:
+            copy.with_name(f"gone.{digest}").write_bytes(content)
+        for folder in (self.dir, *(copy.parents[2] for copy in copies)):
+            self.assert_refused("may have deleted", "result", "--dir", folder, "gone")
+            for name in ("short", f"gone@{digest}"):
+                self.assertEqual(self.succeed("result", "--dir", folder, name), TEXTS["short"] + "\n")
+
+    def test_its_result_is_not_read_from_a_stopped_machine(self) -> None:
+        self.assert_deleted_result_is_refused("0.1.0/1.tar.xz")
+
+    def test_nor_from_two(self) -> None:
+        self.assert_deleted_result_is_refused("e7665cb/2.tar.xz")
+
+    def test_nor_from_members_of_etcd(self) -> None:
+        self.assert_deleted_result_is_refused("0.2.0/3.tar.xz")
 
     def test_a_machine_that_missed_many_deletions_drops_its_logs(self) -> None:
         self.unpack(test_releases.HERE / "e7665cb/3.tar.xz")

@@ -380,6 +380,8 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
       for (std::uint32_t node = candidate.first_node; const Json& path : answer.at("paths")) {
         outcome.copies.push_back({candidate.member.name, node++, path});
       }
+      if (answer.contains("shortfall"))
+        outcome.shortfall = fmt::format("{}: {}", candidate.member.name, answer.value("shortfall", ""));
       outcome.conditions[candidate.member.name] = candidate.condition;
       holders.push_back(candidate.member);
       if (holders.size() == wanted) break;
@@ -447,7 +449,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   lost_hash_ =
       may_return || must_search || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
   conditions_ = outcome.conditions;
-  const std::string shortfall = wanted > 1 ? leadership_.catalog_shortfall() : "";
+  const std::string shortfall = wanted > 1 ? leadership_.catalog_shortfall() : outcome.shortfall;
   complete_ = conditions_.size() == wanted && shortfall.empty();
   if (complete_) {
     note_relieved();

@@ -91,7 +91,8 @@ class BlobReplicator {
     std::set<std::string> missing;
     Names silent;
     Names lacking;
-    std::string sharing;  // why a machine on the first holder's file system was passed over
+    std::string sharing;    // why a machine on the first holder's file system was passed over
+    std::string shortfall;  // why a lone machine has only one of its two copies
     bool all_answered = true;
   };
 

@@ -100,12 +100,14 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   Account account = stalled_account(stored, stored.inventory, stored.members, machines, asker);
   Lives known;
   for (const JobRecord& job : stored.jobs) known.add(job.life);
+  std::vector<Lot> traces;
   for (const auto& [key, page] : stored.inventory) {
+    if (!page.lot.is_of_groups) traces.push_back(page.lot);
     if (page.lot.is_result) known.add(page.lot.life);
   }
   Names unheard = machines;
   if (!stored.members.is_null()) std::erase(unheard, stored.members.value("departing", ""));
-  list_missed_jobs(*asker.receipts.load(), known, stored.deleted, unheard, account);
+  list_missed_jobs(*asker.receipts.load(), std::move(traces), known, stored.deleted, unheard, account);
   return account.describe_loss();
 }
 

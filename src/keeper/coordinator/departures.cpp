@@ -338,6 +338,7 @@ void Departures::tick() {
     if (GroupShelter* const shelter = shelter_of(*job)) shelter->advance();
   }
   take_inventories();
+  patrol_.tick();
   if (now() < gathered_at_) return;
   release_drained();
   drop_dead();

@@ -9,6 +9,7 @@
 // here is in the catalog: the next coordinator learns who is leaving from the reports and the board.
 #pragma once
 
+#include "keeper/coordinator/checkpoint_patrol.hpp"
 #include "keeper/coordinator/group_shelter.hpp"
 #include "keeper/coordinator/job_queue.hpp"
 #include "keeper/coordinator/repairer.hpp"
@@ -82,6 +83,7 @@ class Departures {
       replaced_;  // those for which a new machine has joined while they were away or leaving
   Instant next_drop_;
   std::map<std::string, std::string> remaining_domains_;  // as in an Account's Remainder
+  CheckpointPatrol patrol_{leadership_, active_, std::bind_front(&Departures::shelter_of, this)};
 };
 
 }  // namespace troth::keeper

@@ -24,21 +24,23 @@ std::string disagreement(const std::optional<ResultMail>& mail, Mailbox& mailbox
 
 }  // namespace
 
-std::optional<std::string> FoundResult::objection(const std::vector<Copy>& copies) {
-  if (!std::exchange(is_reading_, true)) read(copies);
+std::optional<std::string> FoundResult::objection(const std::vector<Copy>& copies,
+                                                  const Whereabouts& sources) {
+  if (!std::exchange(is_reading_, true)) read(copies, digest_of_sources(sources));
   if (!objection_ && agrees_ && find_letters() && record_letters()) objection_ = judge();
   return objection_;
 }
 
-void FoundResult::read(const std::vector<Copy>& copies) {
+void FoundResult::read(const std::vector<Copy>& copies, const std::string& sources) {
   const std::string& holder = copies.at(tries_++ % copies.size()).machine;
-  const auto read_mail = [caller = leadership_.machine.caller, blob = result_.blob,
+  const auto read_head = [sources, caller = leadership_.machine.caller, blob = result_.blob,
                           address = leadership_.roster.find(holder)->report.member.address] {
     ResultReader reader(std::nullopt);
     if (!download(*caller.connect(address, usual_timeout), blob,
                   std::bind_front(&ResultReader::append, &reader)))
       throw NoCopy(blob.hash);
-    return reader.publish({}).mail;
+    const Unpacked head = reader.publish({});
+    return std::pair(head.mail, head.sources == sources);
   };
   const auto compare = lifetime_.bind([this] {
     const std::string error = judge();
@@ -47,15 +49,16 @@ void FoundResult::read(const std::vector<Copy>& copies) {
     leadership_.wake();
   });
   // Letters that were being written are recorded by then.
-  const auto on_read = [this, compare](const std::optional<ResultMail>& mail) {
-    mail_ = mail;
+  const auto on_read = [this, compare](const std::pair<std::optional<ResultMail>, bool>& head) {
+    std::tie(mail_, has_same_sources_) = head;
     leadership_.ledger.confirm(compare);
   };
-  lifetime_.offload(read_mail, on_read, [this](const std::string&) { is_reading_ = false; });
+  lifetime_.offload(read_head, on_read, [this](const std::string&) { is_reading_ = false; });
 }
 
 std::string FoundResult::judge() const {
-  const std::string why = disagreement(mail_, mailbox_);
+  const std::string why = has_same_sources_ ? disagreement(mail_, mailbox_)
+                                            : "does not name the present results of the jobs that it reads";
   if (why.empty()) return "";
   return fmt::format(
       "the root's promise cannot be set: the job's program or an input is gone, and the result that it had "

@@ -107,9 +107,10 @@ void GroupShelter::advance() {
            (each.second.copies.empty() && each.second.standing != standing_of(sites, each.first));
   });
   Names asked = unheard(sites);
-  const bool is_news = has_news(sites);
   const bool has_copies =
       std::ranges::any_of(stocks_, [](const auto& each) { return !each.second.copies.empty(); });
+  const bool is_unread = has_copies && now() > read_at_ + shelter_reading_period;
+  const bool is_news = has_news(sites) || is_unread || (has_copies && is_doubted_);
   const bool may_change = has_copies && (job_.attempt() != nullptr || version_ != roster.version());
   if (problem_.empty() ? !is_news && (!may_change || now() < next_round_) : now() < next_round_) return;
   // The others' copies may be about to be the only ones.
@@ -126,7 +127,10 @@ void GroupShelter::advance() {
               stocks_,
               std::move(asked),
               attempt == nullptr ? "" : attempt->machines.front(),
-              attempt == nullptr ? "" : attempt->token};
+              attempt == nullptr ? "" : attempt->token,
+              is_unread};
+  if (is_unread) read_at_ = now();
+  is_doubted_ = false;
   is_busy_ = true;
   version_ = roster.version();
   const bool has_met_all = has_groups_ && roster.any_suspect().empty();
@@ -161,7 +165,7 @@ void GroupShelter::Round::take_stock() {
     try {
       const Json answer =
           caller.call(sites.at(name).member.address, "group_copies",
-                      {{"job", job}, {"life", life}, {"reread", any_leaves && !leaves(name)}});
+                      {{"job", job}, {"life", life}, {"reread", (rereads || any_leaves) && !leaves(name)}});
       return [this, name, stock = Stock{standing_of(sites, name), answer.at("copies")}] {
         stocks[name] = stock;
       };

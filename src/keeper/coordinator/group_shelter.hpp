@@ -20,6 +20,8 @@ class GroupShelter {
   GroupShelter(Leadership& leadership, const Job& job, bool is_inherited);
 
   void advance();
+  // A holder may have lost a copy, so all are asked again.
+  void doubt() { is_doubted_ = true; }
   void list_needs(Account& account);
   // Of one checkpoint, or one of each if `checkpoint` is none. Nothing while machines are yet to answer.
   [[nodiscard]] std::optional<std::vector<GroupCopy>> find_copies(const Checkpoint& checkpoint);
@@ -51,6 +53,7 @@ class GroupShelter {
     Names asked;
     std::string dispatcher;  // its machine, or ""
     std::string token;       // of the trunk's attempt
+    bool rereads = false;
     std::string problem{};
 
     void take_stock();
@@ -76,10 +79,12 @@ class GroupShelter {
   bool asks_crew_;
   bool has_groups_ = false;  // until that is known, only machines that leave are asked
   bool is_busy_ = false;
+  bool is_doubted_ = false;
   Stocks stocks_;
   std::string problem_;
   std::uint64_t version_ = 0;  // of the roster, at the last round
   Instant next_round_;
+  Instant read_at_ = now();  // from the disks
 };
 
 }  // namespace troth::keeper

@@ -22,11 +22,13 @@ std::string name_of_part(const Checkpoint& checkpoint, std::uint32_t part) {
   return fmt::format("{}-{}-{}", checkpoint.token, checkpoint.epoch, part);
 }
 
-void list_missed_jobs(const Json& receipts, const Lives& known, const Deletions& deleted,
-                      const Names& unheard, Account& account) {
-  for (const auto& [id, life] : receipts.get<std::map<std::string, std::string>>()) {
-    if (!is_early(life) && !known.contains(life) && !deleted.may_have(life))
-      account.enter({Need::Kind::set_aside, fmt::format("{}@{}", id, life), unheard});
+void list_missed_jobs(const Json& receipts, std::vector<Lot> traces, const Lives& known,
+                      const Deletions& deleted, const Names& unheard, Account& account) {
+  for (const auto& [id, life] : receipts.get<std::map<std::string, std::string>>())
+    traces.push_back({id, life});
+  for (const Lot& lot : traces) {
+    if (!lot.life.empty() && !is_early(lot.life) && !known.contains(lot.life) && !deleted.may_have(lot.life))
+      account.enter(lot.need_of({unheard.begin(), unheard.end()}));
   }
 }
 
@@ -42,10 +44,11 @@ std::vector<Lot> Inventory::lots(bool of_groups) const {
   return lots;
 }
 
-void Inventory::update(const Lot& lot, Holdings seen, const Doubt& may_have) {
+void Inventory::update(const Lot& lot, Holdings seen, const Doubt& may_have, Holdings sought) {
   Entry& entry = entries_[lot];
   entry.seen.clear();
   for (const auto& [item, holders] : seen) entry.seen.insert(item);
+  seen.merge(sought);
   for (auto& [key, page] : entry.pages) {
     Holdings present;
     for (const auto& [item, holders] : page) {

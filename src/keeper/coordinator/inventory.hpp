@@ -40,10 +40,10 @@ TROTH_JSON(InventoryPage, lot, holdings)
 using InventoryPages = std::map<std::string, InventoryPage>;  // by key
 inline constexpr std::string_view inventory_prefix = "shown/";
 
-// Enters the jobs that are known only by a client's `receipts`, which are lives by id. The `unheard` may have
-// their results.
-void list_missed_jobs(const Json& receipts, const Lives& known, const Deletions& deleted,
-                      const Names& unheard, Account& account);
+// Enters the jobs that are known only by a client's `receipts`, which are lives by id, or by `traces` that
+// are set aside. The `unheard` may have their results.
+void list_missed_jobs(const Json& receipts, std::vector<Lot> traces, const Lives& known,
+                      const Deletions& deleted, const Names& unheard, Account& account);
 
 class Inventory {
  public:
@@ -53,8 +53,9 @@ class Inventory {
   Inventory(Ledger& ledger, InventoryPages stored);
 
   [[nodiscard]] std::vector<Lot> lots(bool of_groups) const;
-  // `seen` is all that machines have shown of it to this coordinator.
-  void update(const Lot& lot, Holdings seen, const Doubt& may_have);
+  // `seen` is all that machines have shown of it to this coordinator. `sought` are items that are known to
+  // exist and are not seen, with the machines that may have them.
+  void update(const Lot& lot, Holdings seen, const Doubt& may_have, Holdings sought = {});
   // Enters what has not been seen, and so is in no other row.
   void list_needs(Account& account) const;
 

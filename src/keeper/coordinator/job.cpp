@@ -313,9 +313,10 @@ bool Job::seeks_result() {
   if (found_) {
     look_where_sighted(sighting);
     if (result_->secure()) {
+      if (has_unended_source()) return true;
       Json figures = spent_figures();
       figures["result_files"] = found_->count_files();
-      if (const auto objection = found_->objection(result_->at(record_.result.hash).copies()))
+      if (const auto objection = found_->objection(result_->at(record_.result.hash).copies(), whereabouts()))
         objection->empty() ? end_with_result(std::move(figures)) : end("failed", *objection);
       return true;
     }
@@ -433,7 +434,7 @@ void Job::end(const std::string& state, const std::string& error) {
     record_.groups.out = 0;
     result_.reset();
     record_.figures = spent_figures();
-    if (state == "cancelled" && !record_.result.hash.empty())
+    if (state == "cancelled" && !found_ && !record_.result.hash.empty())
       record_.figures["discarded_result"] = record_.result.hash;
     record_.copies.clear();
     record_.result = {};

@@ -68,6 +68,7 @@ class Job {
   [[nodiscard]] bool lacks_inputs() const { return inputs_->out_of_reach(); }
   // A job whose result it reads, and which is not done or has that out of reach; or null.
   [[nodiscard]] const Job* awaited_source() const;
+  [[nodiscard]] bool has_unended_source() const;
   // Null between attempts.
   [[nodiscard]] const Order* attempt() const { return current_ ? &current_->run.order() : nullptr; }
   // Whether it could go on without the machines that are retiring, and keep its work.
@@ -75,6 +76,9 @@ class Job {
   // It cannot go on with the machines that are up, whatever other jobs do.
   [[nodiscard]] bool misses_machines() const;
   [[nodiscard]] bool is_saving() const { return writes_ > 0; }
+  // Where its checkpoint was last found, since it stopped.
+  [[nodiscard]] const Shelter& shelter() const { return shelter_; }
+  void doubt_shelter() { sheltered_version_ = 0; }
 
   [[nodiscard]] bool accepted() const { return accepted_; }
   [[nodiscard]] std::string state() const {

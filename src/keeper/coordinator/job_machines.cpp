@@ -18,7 +18,6 @@ constexpr std::uint32_t max_attempts = 65535;
 constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
 constexpr unsigned most_pauses_ended = 3;            // for results, while more may come
 constexpr Duration shelter_retry = 2s;
-constexpr Duration shelter_reading_period = 6h;
 constexpr double most_seconds_between_frequent_losses = 60;
 
 std::string describe_obstacles(const Grant& grant, const Bid& bid) {

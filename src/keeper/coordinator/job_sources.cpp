@@ -21,6 +21,13 @@ const Job* Job::awaited_source() const {
   return nullptr;
 }
 
+bool Job::has_unended_source() const {
+  return std::ranges::any_of(record_.submission.sources, [this](const auto& each) {
+    const Job* const job = leadership_.find_job(each.second.job);
+    return job != nullptr && !job->ended();
+  });
+}
+
 std::string Job::loss_of_source() const {
   for (const auto& [name, source] : record_.submission.sources) {
     const Job* const job = leadership_.find_job(source.job);

@@ -30,8 +30,10 @@ Order moving_order(Order order, const Roster& roster, const PartMover::Charge& c
 }  // namespace
 
 std::vector<std::uint32_t> reread_parts(const Caller& caller, const std::string& address,
-                                        const std::string& job, const Checkpoint& checkpoint) {
-  return caller.call(address, "reread_parts", {{"job", job}, {"checkpoint", checkpoint}}).at("parts");
+                                        const std::string& job, const Checkpoint& checkpoint,
+                                        Rereading reading) {
+  const Json request{{"job", job}, {"checkpoint", checkpoint}, {"changed", reading == Rereading::changed}};
+  return caller.call(address, "reread_parts", request).at("parts");
 }
 
 PartMover::PartMover(Leadership& leadership, Order order, Charge charge)

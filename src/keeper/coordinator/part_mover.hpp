@@ -20,9 +20,13 @@ struct Shelter {
   Instant read_at = now();                   // from the disks
 };
 
+// Decay leaves a file's size and time alone, so a checkpoint that rests is read this often.
+inline constexpr std::chrono::hours shelter_reading_period{6};
+
 // Has a keeper read its parts of the checkpoint from the disk, and returns the sound ones. Blocks and throws.
 [[nodiscard]] std::vector<std::uint32_t> reread_parts(const Caller& caller, const std::string& address,
-                                                      const std::string& job, const Checkpoint& checkpoint);
+                                                      const std::string& job, const Checkpoint& checkpoint,
+                                                      Rereading reading = Rereading::all);
 
 class PartMover {
  public:

@@ -84,22 +84,61 @@ void Repairer::guard_set_aside() {
   if (roster.any_suspect().empty()) copier_.take(entries);
 }
 
+bool Repairer::may_keep_unshown(const std::string& machine) const {
+  const Roster::Entry& entry = *leadership_.roster.find(machine);
+  const bool has_reported = entry.state == "up" || told_.contains(machine);
+  return strays_on(entry) == nullptr && machine != leadership_.roster.departing() &&
+         (entry.report.keeps_files || !has_reported);
+}
+
+// One file of each result is enough to keep the machines that may have it.
+std::map<Lot, Holdings> Repairer::seek_annexes(const std::vector<const Stray*>& results,
+                                               const std::map<Lot, Holdings>& seen) const {
+  std::map<Lot, Holdings> sought;
+  std::set<std::string> unheard;
+  for (const auto& [name, entry] : leadership_.roster.entries()) {
+    if (!results.empty() && may_keep_unshown(name)) unheard.insert(name);
+  }
+  if (unheard.empty()) return sought;
+  for (const Stray* const result : results) {
+    const Job* const job = job_of(*result);
+    bool lacks_any = false;
+    const auto seek = [&](const std::string& token, const std::string& hash) {
+      const Lot lot{result->job, result->life, false, token};
+      if (lacks_any || (seen.contains(lot) && seen.at(lot).contains(hash)) ||
+          (job != nullptr && job->keeps(hash)))
+        return;
+      lacks_any = true;
+      sought[lot][hash] = unheard;
+    };
+    for (const Blob& segment : result->segments) seek(result->token, segment.hash);
+    for (const auto* const letters : {&result->emitted, &result->sent}) {
+      for (const auto& [name, hash] : *letters) seek("", hash);
+    }
+  }
+  return sought;
+}
+
 void Repairer::take_inventory() {
   is_inventory_due_ = false;
   const Roster& roster = leadership_.roster;
   std::map<Lot, Holdings> seen;
   for (const Lot& lot : inventory_.lots(false)) seen[lot];
+  std::vector<const Stray*> results;
   for (const auto& [name, entry] : roster.entries()) {
     const std::vector<Stray>* const strays = strays_on(entry);
     if (strays == nullptr) continue;
     for (const Stray& stray : *strays) {
-      if ((stray.is_result || stray.is_annex) && !stray.is_provisional && is_set_aside(stray))
-        seen[{stray.job, stray.life, false, stray.token, stray.is_result}][stray.blob.hash].insert(name);
+      if ((!stray.is_result && !stray.is_annex) || stray.is_provisional || !is_set_aside(stray)) continue;
+      seen[{stray.job, stray.life, false, stray.token, stray.is_result}][stray.blob.hash].insert(name);
+      if (stray.is_result && !stray.is_damaged) results.push_back(&stray);
     }
   }
+  std::map<Lot, Holdings> sought = seek_annexes(results, seen);
+  for (const auto& [lot, holdings] : sought) seen[lot];
   for (auto& each : seen) {
     const Lot& lot = each.first;
-    inventory_.update(lot, std::move(each.second), [&](const std::string& hash, const std::string& machine) {
+    const auto may_have = [&](const std::string& hash, const std::string& machine) {
       const Roster::Entry* const entry = roster.find(machine);
       if (entry == nullptr || strays_on(*entry) != nullptr ||
           (entry->state == "up" && !entry->report.keeps_files))
@@ -113,7 +152,8 @@ void Repairer::take_inventory() {
                              .token = lot.token});
       };
       return is_wanted_as(true) && is_wanted_as(false);
-    });
+    };
+    inventory_.update(lot, std::move(each.second), may_have, std::move(sought[lot]));
   }
 }
 
@@ -327,20 +367,17 @@ Names Repairer::unheard_in(const Account& account) const {
 
 void Repairer::list_missed(const Json& receipts, Account& account) const {
   Names unheard = unheard_in(account);
-  std::erase(unheard, leadership_.roster.departing());
-  std::erase_if(unheard, [this](const std::string& name) {
-    const Report& report = leadership_.roster.find(name)->report;
-    return told_.contains(name) && !report.keeps_files;
-  });
+  std::erase_if(unheard, [this](const std::string& name) { return !may_keep_unshown(name); });
   Lives known;
-  for (const Lot& lot : inventory_.lots(false)) {
+  std::vector<Lot> traces = inventory_.lots(false);
+  for (const Lot& lot : traces) {
     if (lot.is_result) known.add(lot.life);
   }
   for (const SetAside& entry : set_aside("")) {
-    if (!entry.other_emitted.empty()) known.remove(entry.life);
+    if (entry.is_life_sure) traces.push_back({entry.id, entry.life});
   }
   known.add(present_lives());
-  list_missed_jobs(receipts, known, deleted_, unheard, account);
+  list_missed_jobs(receipts, std::move(traces), known, deleted_, unheard, account);
 }
 
 void Repairer::list_needs(Account& account) {

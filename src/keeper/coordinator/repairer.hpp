@@ -103,6 +103,10 @@ class Repairer {
   // Grows with what every folder must know of jobs and results that no longer stand, or stand again.
   [[nodiscard]] std::uint64_t count_fates() const;
   void guard_set_aside();
+  [[nodiscard]] bool may_keep_unshown(const std::string& machine) const;  // requires: it is in the roster
+  // The files that those results name, and that no machine has shown.
+  [[nodiscard]] std::map<Lot, Holdings> seek_annexes(const std::vector<const Stray*>& results,
+                                                     const std::map<Lot, Holdings>& seen) const;
   void take_inventory();
   [[nodiscard]] bool awaits_any() const;
   [[nodiscard]] Names unheard_in(const Account& account) const;  // being down

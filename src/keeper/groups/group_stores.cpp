@@ -33,7 +33,7 @@ std::optional<GroupOrder> noted_order(const Machine& machine, const std::string&
 
 GroupCopy copy_in(Machine& machine, const std::string& store, const std::string& life, bool rereads) {
   GroupCopy copy{noted_order(machine, store, life).value_or(GroupOrder()), machine.self.address, store};
-  if (rereads) machine.checkpoints.reread(store, copy.checkpoint());
+  machine.checkpoints.reread(store, copy.checkpoint(), rereads ? Rereading::all : Rereading::changed);
   for (const SavedPart& part : machine.checkpoints.parts_of(store, copy.checkpoint()))
     copy.parts.insert(part.domain);
   return copy;
@@ -108,7 +108,9 @@ GroupCopy shelter_group_part(Machine& machine, const std::string& job, const std
     throw Refusal(error);
   }
   note_group(machine, store, life, order);
-  return copy_in(machine, store, life, false);
+  GroupCopy made = copy_in(machine, store, life, false);
+  if (!made.parts.contains(part)) throw Refusal("its new copy has gone already");
+  return made;
 }
 
 std::string fetch_group_part(const Machine& machine, const std::string& store, const std::string& token,

@@ -63,8 +63,11 @@ bool outranks(const Verdict& verdict, const Verdict& other) {
          (other.trouble == Trouble::none || verdict.trouble < other.trouble);
 }
 
-void drop_parts_of_another_past(MailCarrier& carrier, std::vector<SavedPart>& parts) try {
-  std::erase_if(parts, [&](const SavedPart& part) { return !carrier.has_messages(part.messages); });
+void drop_parts_of_another_past(const Order& order, MailCarrier& carrier, std::vector<SavedPart>& parts) try {
+  const std::string sources = digest_of_sources(order.whereabouts);
+  std::erase_if(parts, [&](const SavedPart& part) {
+    return (!part.sources.empty() && part.sources != sources) || !carrier.has_messages(part.messages);
+  });
 } catch (const std::exception&) {
   parts.clear();
 }
@@ -129,8 +132,8 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
     in_background([&machine, order, suppliers, over, prepared, then] {
       fetch_files(machine, order.submission, suppliers, *over, *prepared);
       MailCarrier carrier(machine, {.job = job_of(order.submission.id), .life = order.life, .over = over});
-      drop_parts_of_another_past(carrier, prepared->salvaged);
-      if (!order.bundles.empty()) drop_parts_of_another_past(carrier, prepared->parts);
+      drop_parts_of_another_past(order, carrier, prepared->salvaged);
+      if (!order.bundles.empty()) drop_parts_of_another_past(order, carrier, prepared->parts);
       then(prepared);
     });
   });

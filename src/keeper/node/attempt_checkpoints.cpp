@@ -66,6 +66,7 @@ SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
                  .memory_bytes = message.value("memory_bytes", std::uint64_t{0})};
   for (const Json& name : message.at("files")) part.files[name] = 0;
   if (mail_) part.messages = mail_->mark();
+  part.sources = digest_of_sources(order_.whereabouts);
   if (order_.bundles.empty()) return part;  // what it has restored is in the catalog by its first commit
   for (const std::vector<SavedPart>* const restored : {&prepared_->parts, &prepared_->salvaged}) {
     for (const SavedPart& earlier : *restored) part.messages = std::max(part.messages, earlier.messages);

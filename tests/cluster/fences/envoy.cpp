@@ -2,6 +2,7 @@
 //        envoy ponder GATE     after the message "begin", a group reads "load", and returns it once GATE
 //        exists envoy vouch WAY GATE  once GATE exists, the last machine says whether its program is sound
 //        envoy fit WAY FOLDER  the first machine opens FOLDER/0/libfit.so, and the last FOLDER/1/libfit.so
+//        envoy recite GATE     as ponder, but at once, and with the input "load"
 //        envoy sheaf COUNT     returns that many files with long names
 //        envoy perish          its one task kills its node after a while
 //        envoy stamp GATE      its root differs at each run, and it ends once GATE exists
@@ -61,8 +62,9 @@ void perish() {
 
 bool is_open_for(const Bytes& /*stamp*/, const std::string& gate) { return is_open(gate); }
 
-troth::task<std::string> ponder(std::string gate) {
-  const Bytes load = co_await troth::receive("load");
+troth::task<std::string> ponder(std::string gate, bool is_input) {
+  const troth::future<Bytes> coming = is_input ? troth::input("load") : troth::receive("load");
+  const Bytes load = co_await coming;
   co_await troth::spawn<vouch>(gate);
   co_return std::string(load.begin(), load.end());
 }
@@ -78,10 +80,11 @@ troth::task<troth::report> root(std::vector<std::string> words) {
       const std::string name(245, '\1');  // each takes six bytes in JSON
       report.files.push_back({name + std::to_string(index), Bytes(0)});
     }
-  } else if (mode == "ponder") {
-    co_await troth::receive("begin");
+  } else if (mode == "ponder" || mode == "recite") {
+    if (mode == "ponder") co_await troth::receive("begin");
     troth::spawn<rest>({.team = troth::part(1, 2), .group = true});
-    report.text = co_await troth::spawn<ponder>({.team = troth::part(0, 2), .group = true}, words.at(1));
+    report.text = co_await troth::spawn<ponder>({.team = troth::part(0, 2), .group = true}, words.at(1),
+                                                mode == "recite");
   } else if (mode == "perish") {
     co_await troth::spawn<perish>();
   } else if (mode == "stamp") {

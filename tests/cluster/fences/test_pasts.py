@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 
-from envoys import EnvoyCase, contents
+from envoys import ENVOY, EnvoyCase, contents
 from harness import eventually
 from mail.test_mail import PEN_PAL
 
@@ -73,13 +73,16 @@ class PastTest(EnvoyCase):
         self.wait(job)
         self.go_back()
         self.tell(job, "load", text)
+        self.leave_only_the_result_of(job)
+        return job
+
+    def leave_only_the_result_of(self, job: str) -> None:
         self.troth("down")
         self.bring_back_kept_files()
-        for file in [*self.folder("m0").glob("kept/*/*"), *self.folder("m0").glob("cache/*")]:
+        for file in [*self.folder("m0").glob(f"kept/*/{job}.*"), *self.folder("m0").glob("cache/*")]:
             if file.read_bytes().startswith(b"\x7fELF"):
                 file.unlink()
         self.troth("up")
-        return job
 
     def test_a_result_of_the_same_message_is_taken_up(self) -> None:
         self.assertEqual(self.wait(self.find_mondays_result_after("monday"))["result"], "monday")
@@ -89,6 +92,69 @@ class PastTest(EnvoyCase):
         self.assertIn("the message 'load'", error)
         self.troth("down")
         self.assertEqual(self.troth("result", error.split()[-1]), "monday\n")
+
+    def read_mondays_result(self, machines: int) -> None:
+        """Job `b` reads a file of job `a`. Neither has run in the backup, and their programs differ."""
+        self.up(machines)
+        self.envoy("reply", options=("--id", "a"))
+        (reader := self.scratch / "reader").write_bytes(ENVOY.read_bytes() + b"\0")
+        reader.chmod(0o700)
+        options = ("--id", "b", "--input", "load=@a/late", "--env", "TROTH_CHECKPOINT_MS=100")
+        self.troth("submit", *options, "--", reader, "recite", self.release_file)
+        self.begin_held("a")
+        self.tell("a", "load", "monday")
+
+    def find_readers_result(self) -> str:
+        """Returns its hash."""
+        self.release()
+        self.read_mondays_result(1)
+        digest: str = self.wait("b")["result_blob"]["hash"]
+        self.go_back()
+        self.leave_only_the_result_of("b")
+        eventually("the machine has said what it keeps", lambda: self.status()["set_aside"])
+        return digest
+
+    def find_readers_result_before(self, text: str) -> None:
+        self.find_readers_result()
+        self.troth("resume", "a")
+        self.tell("a", "load", text)
+
+    def test_a_readers_result_is_taken_up_if_its_source_ends_as_before(self) -> None:
+        self.find_readers_result_before("monday")
+        self.assertEqual(self.wait("b")["result"], "monday")
+
+    def test_it_is_set_aside_if_its_source_ends_in_another_way(self) -> None:
+        self.find_readers_result_before("tuesday")
+        self.assertIn("the jobs that it reads", self.wait("b", "failed")["error"])
+
+    def test_it_stays_if_its_job_is_cancelled_before_its_source_ends(self) -> None:
+        digest = self.find_readers_result()
+        self.troth("cancel", "b")
+        self.troth("down")
+        self.assertEqual(self.troth("result", f"b@{digest}"), "monday\n")
+
+    def test_a_group_does_not_go_on_from_a_source_that_has_ended_in_another_way(self) -> None:
+        self.read_mondays_result(2)
+        eventually("the group has read it", self.release_file.with_suffix(".reached").exists)
+        before = eventually("groups are counted", lambda: self.job("b")["groups"])["checkpoints"]
+        eventually("it has saved that", lambda: self.job("b")["groups"]["checkpoints"] > before + 5)
+        self.back_up("second")
+        shutil.copytree(self.scratch / "first", self.dir, dirs_exist_ok=True)
+        self.troth("up")
+        self.troth("resume", "a")
+        self.tell("a", "load", "tuesday")
+        eventually("it has a group again", lambda: self.job("b")["groups"])
+        self.troth("hold", "b")
+        self.troth("down")
+        for name in ("m0", "m1"):  # as if they had been away meanwhile
+            for store in self.folder(name).glob("checkpoints/b%*"):
+                shutil.rmtree(store)
+            for store in self.scratch.glob(f"second/machines/{name}/checkpoints/b%*"):
+                store.rename(self.folder(name) / "checkpoints" / store.name)
+        self.troth("up")
+        self.release()
+        self.troth("resume", "b")
+        self.assertEqual(self.wait("b")["result"], "tuesday")
 
     def test_a_group_does_not_go_on_from_a_message_that_the_catalog_has_lost(self) -> None:
         self.up(2)
