@@ -1,5 +1,6 @@
 #include "catalog/etcd_store.hpp"
 
+#include <fmt/format.h>
 #include <openssl/evp.h>
 
 #include <condition_variable>
@@ -22,6 +23,8 @@ constexpr Duration retry_pause = 20ms;
 constexpr int compared_keys = 8192;  // the layout, the receipts and the coordinator sort first
 // Up to 3.4.16 the gateway says this in place of any answer of over 4 MiB.
 constexpr std::string_view too_large = "larger than max";
+// etcd's usual limit counts a commit's five outer operations, and its mark, tally, receipt and two echoes.
+static_assert(max_transaction_keys + 5 + 5 <= 128);
 
 // The replies to one call's tries, each with the number of its endpoint.
 class Mailbox {
@@ -101,9 +104,13 @@ json range_request(const std::string& key, const std::string& end = "", std::int
   return {{"request_range", range}};
 }
 
-const json& range_in(const json& answer) { return answer.at("responses").at(0).at("response_range"); }
+const json& range_in(const json& answer, std::size_t index = 0) {
+  return answer.at("responses").at(index).at("response_range");
+}
 
-json pairs_in(const json& answer) { return range_in(answer).value("kvs", json::array()); }
+json pairs_in(const json& answer, std::size_t index = 0) {
+  return range_in(answer, index).value("kvs", json::array());
+}
 
 // The member's latest, whichever was read.
 std::int64_t revision_in(const json& answer) {
@@ -154,7 +161,8 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
     }
     if (!reply.ok && reply.body.find(too_large) != std::string::npos)
       page_records_ = std::max(1, page_records_ / 2);
-    if (reply.ok) favourite_ = choice = chosen;
+    // A member that fails the guard would do so again.
+    if (accepted || (reply.ok && !place_.guard)) favourite_ = choice = chosen;
     if (reply.ok || !reply.maybe_delivered) --unanswered;
     if (!reply.ok && place_.on_failure) place_.on_failure(std::string(clip(reply.body, 200)));
     const std::scoped_lock lock(mutex_);
@@ -166,6 +174,49 @@ bool EtcdStore::persist(const std::function<json()>& compose, const Accept& acce
     next_try = std::min(next_try, now() + retry_pause);
   }
   return unanswered > 0;
+}
+
+bool EtcdStore::persist_echoed(const std::vector<std::string>& keys, const std::function<json()>& compose,
+                               const Accept& accept, Instant deadline) {
+  if (!place_.echo_of) return persist(compose, accept, deadline);
+  const auto compose_all = [&] {
+    json request = compose();
+    for (const char* branch : {"success", "failure"}) {
+      for (const std::string& key : keys) {
+        request[branch].push_back(range_request(key));
+        request[branch].push_back(range_request(place_.echo_of(key)));
+      }
+    }
+    return request;
+  };
+  const auto accept_sound = [&](const json& answer, const std::string& endpoint) {
+    for (std::size_t index = answer.at("responses").size() - 2 * keys.size(); const std::string& key : keys) {
+      require_echo(key, pairs_in(answer, index), pairs_in(answer, index + 1), endpoint, deadline);
+      index += 2;
+    }
+    return accept(answer, endpoint);
+  };
+  return persist(compose_all, accept_sound, deadline);
+}
+
+void EtcdStore::require_echo(const std::string& key, const json& pairs, const json& echoes,
+                             const std::string& endpoint, Instant deadline) {
+  if (echoes.empty()) return;
+  const std::int64_t written = number_field(echoes.at(0), "mod_revision");
+  if (!pairs.empty()) {
+    const std::int64_t revision = number_field(pairs.at(0), "mod_revision");
+    // An earlier release writes no echo, and never a value that another process has written.
+    const bool is_anothers = value_of(pairs.at(0)) != value_of(echoes.at(0));
+    if (revision == written || (revision > written && is_anothers)) return;
+  } else if (key == place_.records + leader_key) {
+    // The operator may delete that. It is then still in the history, where a hidden one is not.
+    const std::optional<json> then =
+        call_etcd(network_, endpoint, "/v3/kv/range", range_request(key, "", written).front(),
+                  std::min(deadline, now() + max_patience));
+    if (then && !then->value("kvs", json::array()).empty()) return;
+  }
+  throw std::runtime_error(fmt::format("{} is damaged or was edited; mend it, or to take it as it is, delete {}",
+                                       endpoint, place_.echo_of(key)));
 }
 
 json EtcdStore::guards() const {
@@ -217,8 +268,9 @@ std::optional<EtcdStore::Page> EtcdStore::read_page(const std::string& from, con
     page.source = endpoint;
     return whole = true;
   };
-  persist(compose, accept, deadline);
-  if (!whole && !std::exchange(pinned, true) && !page.damaged.empty()) persist(compose, accept, deadline);
+  const auto ask = [&] { persist_echoed({place_.records + leader_key}, compose, accept, deadline); };
+  ask();
+  if (!whole && !std::exchange(pinned, true) && !page.damaged.empty()) ask();
   return whole ? std::optional(std::move(page)) : std::nullopt;
 }
 
@@ -309,21 +361,29 @@ Listing EtcdStore::read(const std::string& key, bool as_prefix, Instant deadline
 
 json EtcdStore::compose_commit(const Transaction& transaction, const Receipt& receipt,
                                const std::string& nonce) const {
-  json inner{{"compare", json::array()},
-             {"success", json::array({put_request(receipt.key, nonce + "+")})},
-             {"failure", json::array({put_request(receipt.key, nonce + "-")})}};
+  json inner{{"compare", json::array()}};
+  const auto put = [&](const char* branch, const std::string& key, const std::string& value, bool is_echoed) {
+    inner[branch].push_back(put_request(key, value));
+    if (is_echoed && place_.echo_of) inner[branch].push_back(put_request(place_.echo_of(key), value));
+  };
+  put("success", receipt.key, nonce + "+", true);
+  put("failure", receipt.key, nonce + "-", true);
   for (const auto& [key, version] : transaction.conditions) {
     std::int64_t revision = version == absent ? 0 : -1;  // no key has a version of an earlier era
     if (version > place_.version_base) revision = static_cast<std::int64_t>(version - place_.version_base);
     inner["compare"].push_back(has_revision(place_.records + key, revision));
   }
   for (const auto& [key, value] : transaction.writes) {
-    inner["success"].push_back(
-        value ? put_request(place_.records + key, *value)
-              : json{{"request_delete_range", {{"key", to_base64(place_.records + key)}}}});
+    if (value) {
+      put("success", place_.records + key, *value, key == leader_key);
+    } else {
+      inner["success"].push_back({{"request_delete_range", {{"key", to_base64(place_.records + key)}}}});
+    }
   }
   json compare = guards();
   compare.push_back(has_revision(receipt.key, receipt.revision));
+  if (place_.echo_of)  // or a member that hides the receipt would alone take a first try
+    compare.push_back(has_revision(place_.echo_of(receipt.key), receipt.revision + 1, "LESS"));
   const json read_receipt = range_request(receipt.key);
   return {{"compare", compare},
           {"success", json::array({{{"request_txn", inner}}})},
@@ -401,7 +461,7 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
     return verdict.has_value();
   };
   const bool unanswered =
-      persist([&] { return compose_commit(transaction, receipt, nonce); }, accept, deadline);
+      persist_echoed({place_.records + leader_key, receipt.key}, [&] { return compose_commit(transaction, receipt, nonce); }, accept, deadline);
   Outcome outcome{unanswered || verdict ? Status::unknown : Status::unavailable};
   if (verdict && place_.confirms && !(is_plain && verdict->value.ends_with('+')))
     verdict = confirm<Verdict>({{judge, *verdict}}, judge, range_request(receipt.key), &EtcdStore::verdict_in,

@@ -12,6 +12,10 @@
 // So one member's word settles only a success whose conditions are on what this store itself last wrote.
 // Any other outcome is the one that two members have in the receipt, and a read gives only keys and revisions
 // that two have.
+//
+// A site may offer no second member. There the keys whose revisions become conditions, which are leader_key
+// and the receipts, each have an *echo*: another key that the same transaction gives the same value. Every
+// answer includes both, and a member in which they disagree counts as one that has not answered.
 #pragma once
 
 #include <atomic>
@@ -37,6 +41,7 @@ class EtcdStore final : public Backend {
   struct Place {
     std::string records;   // put before every key
     std::string receipts;  // the same for receipts; no other live store may use it
+    std::function<std::string(const std::string&)> echo_of;  // optional; both are whole keys
     // Optional. A whole key of etcd's, and the least revision that it must have for anything to be done.
     std::function<Condition()> guard;
     Version version_base = 0;
@@ -89,6 +94,12 @@ class EtcdStore final : public Backend {
 
   // Sends compose() until accept(answer) or the deadline. Returns whether a try went unanswered.
   bool persist(const std::function<json()>& compose, const Accept& accept, Instant deadline);
+  // The same, for answers in which each of the whole `keys` agrees with its echo.
+  bool persist_echoed(const std::vector<std::string>& keys, const std::function<json()>& compose,
+                      const Accept& accept, Instant deadline);
+  // Throws unless `pairs`, which is what `endpoint` has under `key`, agrees with `echoes`.
+  void require_echo(const std::string& key, const json& pairs, const json& echoes,
+                    const std::string& endpoint, Instant deadline);
   using Stamps = std::vector<std::pair<std::string, Version>>;  // whole keys
   // The records from `from`, as far as one answer goes.
   struct Page {

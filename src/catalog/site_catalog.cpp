@@ -57,6 +57,7 @@ EtcdStore::Place site_place(const security::Credentials& credentials, const Opti
   const std::string root = root_of(credentials);
   return {.records = root + "/records/",
           .receipts = fmt::format("{}/receipts/{}/{}", root, options.machine, user),
+          .echo_of = [root](const std::string& key) { return root + "/echoes" + key.substr(root.size()); },
           .guard = std::move(guard),
           .endpoints = [endpoints = parse_endpoints(options.site_etcd.endpoints)](bool) { return endpoints; },
           .may_be_bare = true,
@@ -148,15 +149,21 @@ void SiteCatalog::save() {
 
 std::string SiteCatalog::Mark::key() const { return fmt::format("{}{}/{}", progress_prefix, epoch, writer); }
 
-std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(Instant deadline) {
-  const Listing listing = unchecked_.read(std::string(progress_prefix), true, deadline);
-  if (listing.status != Status::ok) return std::nullopt;
-  Progress progress;
-  for (const Record& record : listing.records) {
-    progress.push_back({std::stoull(record.key.substr(progress_prefix.size())), record.version,
-                        record.key.substr(record.key.rfind('/') + 1)});
+std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(const Progress& marks, Instant deadline) {
+  std::optional<Progress> progress;
+  for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
+    if (progress) unchecked_.try_another();
+    const Listing listing =
+        unchecked_.read(std::string(progress_prefix), true, progress ? now() + site_override_limit : deadline);
+    if (listing.status != Status::ok) return std::nullopt;
+    progress.emplace();
+    for (const Record& record : listing.records) {
+      progress->push_back({std::stoull(record.key.substr(progress_prefix.size())), record.version,
+                           record.key.substr(record.key.rfind('/') + 1)});
+    }
+    std::ranges::sort(*progress, std::greater(), &Mark::order);
+    if (!has_lost_writes(*progress, marks)) break;
   }
-  std::ranges::sort(progress, std::greater(), &Mark::order);
   return progress;
 }
 
@@ -254,11 +261,11 @@ bool SiteCatalog::write_back(const Progress& progress) {
 bool SiteCatalog::is_fit(Instant deadline) {
   if (fit_) return true;
   const Progress known = known_marks();  // before the read, which must not be blamed for a later one
-  const std::optional<Progress> progress = read_progress(deadline);
+  const std::optional<Progress> progress = read_progress(known, deadline);
   std::string objection;
   if (progress && has_lost_writes(*progress, known)) {
     if (write_back(*progress)) return false;  // the next call finds it fit
-    disown(*progress, deadline);
+    disown(*progress, std::max(deadline, now() + unfit_pause));  // silent endpoints may have used it up
     objection = fmt::format(
         "the site's etcd has lost writes; bring its data back, or go on without them with `troth forget "
         "--force {}`",
@@ -369,7 +376,7 @@ std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool f
   if (std::ranges::find_first_of(lost, options_.site_etcd.endpoints) == lost.end()) return "";
   const Instant deadline = now() + site_override_limit;
   const Progress known = known_marks();
-  const std::optional<Progress> progress = read_progress(deadline);
+  const std::optional<Progress> progress = read_progress(known, deadline);
   if (!progress ||
       (!has_lost_writes(*progress, known) && adds_up_ && read_all(deadline).status != Status::conflict))
     return "";

@@ -56,7 +56,8 @@ class SiteCatalog final : public Backend {
   void renew_certificates();
   [[nodiscard]] Mark mark() const;
   void raise(const Mark& mark);
-  [[nodiscard]] std::optional<Progress> read_progress(Instant deadline);
+  // That of an endpoint which has the `marks`, if any that answers has.
+  [[nodiscard]] std::optional<Progress> read_progress(const Progress& marks, Instant deadline);
   [[nodiscard]] Progress known_marks() const;
   [[nodiscard]] static bool has_lost_writes(const Progress& progress, const Progress& marks);
   [[nodiscard]] std::string next_epoch_key(const Progress& progress) const;

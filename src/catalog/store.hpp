@@ -27,7 +27,7 @@ inline constexpr Version absent = 0;
 // A transaction past either limit, or with an empty key, or that writes one key twice, throws
 // std::invalid_argument. Keys and values are any bytes.
 inline constexpr std::size_t max_transaction_bytes = std::size_t{1} << 20;
-inline constexpr std::size_t max_transaction_keys = 120;  // conditions, and separately writes
+inline constexpr std::size_t max_transaction_keys = 116;  // conditions, and separately writes
 
 // Whoever has last written this record is the only one to write the others.
 inline constexpr const char* leader_key = "coordinator";

@@ -1,6 +1,7 @@
 """An etcd that a site might run, on fixed ports of loopback. So a test that uses it calls isolate() first."""
 
 import contextlib
+import copy
 import http.client
 import shutil
 import ssl
@@ -12,6 +13,7 @@ from harness import ClusterTest
 class SiteEtcd:
     def __init__(self, test: ClusterTest, port: int, host: str = "127.0.0.1") -> None:
         self.test, self.port = test, port
+        self.peer_flags: dict[str, object] = {}
         self.keys, self.url = test.scratch / f"site-{port}", f"https://{host}:{port}"
         test.succeed("credentials", self.keys)
         self.authority = self.keys / "authority.pem"
@@ -31,6 +33,7 @@ class SiteEtcd:
 
     def start(self, data: str = "data") -> None:
         flags = {
+            **self.peer_flags,
             "data-dir": self.keys / data,
             "listen-client-urls": self.url,
             "advertise-client-urls": self.url,
@@ -41,6 +44,21 @@ class SiteEtcd:
         }
         command = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
         self.process = subprocess.Popen(command, env=self.test.environment, stderr=subprocess.DEVNULL)
+
+    def start_members(self, *ports: int) -> "list[SiteEtcd]":
+        """Another etcd with the same certificates. Each member's data is named after its port."""
+        peers = {port: f"http://127.0.0.1:{port + 1}" for port in ports}
+        members = [copy.copy(self) for _ in ports]
+        for member, port in zip(members, ports):
+            member.port, member.url = port, f"https://127.0.0.1:{port}"
+            member.peer_flags = {
+                "name": port,
+                "initial-advertise-peer-urls": peers[port],
+                "initial-cluster": ",".join(f"{name}={url}" for name, url in peers.items()),
+            }
+            member.start(str(port))
+            self.test.addCleanup(member.stop)
+        return members
 
     def post(self, path: str, body: bytes) -> tuple[int, bytes]:
         client = ssl.create_default_context(cafile=self.authority)
