@@ -12,4 +12,4 @@ It has no such note. But a keeper that this version has started says which folde
 The test is `test_a_copy_of_an_earlier_launchers_folder_leaves_the_original_alone` in tests/launching/test_ssh_refusals.py. Until its first `up`, each command in such a folder makes one more connection.
 
 A copy that kept no times, of a cluster that still runs an earlier release, differs from its original in nothing that either has recorded.
-So `cancel`, `delete`, `forget` and `retire` are refused in both, until the cluster has been upgraded or they are given `--connect`. The same test shows it. `down` is served, since the upgrade needs it and it loses nothing.
+So `cancel`, `delete`, `forget` and `retire` are refused in both, until the cluster has been upgraded or they are given `--connect`. The same test shows it. So are [`down` and `rekey`](rekey-through-a-copy.md).

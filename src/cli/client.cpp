@@ -284,6 +284,13 @@ std::optional<Json> Client::refuse_if_copy() {
                   dir_.string(), best.what, dialled_));
 }
 
+void Client::require_original(const Names& keepers) {
+  insist_on_original();
+  if (!may_be_copy_ && !is_unproven_) return;
+  addresses_.insert(addresses_.begin(), keepers.begin(), keepers.end());
+  (void)call("ping", Json::object());
+}
+
 Connection& Client::connection() {
   if (!connection_) throw NetworkError(NetworkError::Cause::closed, "no coordinator answers");
   return *connection_;
@@ -303,10 +310,11 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
         connection_ = std::make_unique<Connection>(tls_, address, timeout);
       }
       const std::optional<Json> put_off = may_be_copy_ ? refuse_if_copy() : std::nullopt;
-      if (is_unproven_ && std::set<std::string>{"cancel", "delete", "forget", "retire"}.contains(type)) {
+      if (is_unproven_ &&
+          (insists_ || std::set<std::string>{"cancel", "delete", "forget", "retire"}.contains(type))) {
         throw MayBeCopy(
             fmt::format("{0} may be a copy, since an earlier release started its cluster. If it is the "
-                        "original, upgrade it with troth down and troth up, or add --connect {1}",
+                        "original, add --connect {1}",
                         dir_.string(), dialled_));
       }
       ++doubts_;

@@ -95,6 +95,11 @@ class Client {
   // may only be paused, this takes silence for "again", with "unheard".
   Json poll(const std::string& type, const Json& request);
 
+  // From now on no request is sent from a folder that cannot be told from a copy.
+  void insist_on_original() { insists_ = true; }
+  // For a command that will call those `keepers` by itself. Throws as a request then would.
+  void require_original(const Names& keepers);
+
   // For this long, a cluster that has yet to answer is taken to be starting.
   void allow_to_start(Duration time) { may_start_until_ = keeper::now() + time; }
 
@@ -144,6 +149,7 @@ class Client {
   bool has_answered_ = false;
   bool may_be_copy_;
   bool is_unproven_ = false;  // neither the launcher's folder nor its keepers have noted which one is theirs
+  bool insists_ = false;
   std::uint64_t doubts_ = 0;
   Instant may_start_until_;
   Instant may_lag_until_;  // keepers may have yet to start with the new credentials

@@ -36,6 +36,7 @@ void record_spending(Client& client) {
 // Returns the machines that may be running and did not answer.
 Names stop_remote_keepers(const ClusterAddress& where) {
   Client client = where.connect_directly();
+  client.insist_on_original();
   const Json status = client.try_call("status", {{"jobs", false}, {"stopping", true}}, 0s);
   Json machines = status.at("machines");
   const Names unanswered = status.contains("again") ? add_unlisted(client, machines) : Names();

@@ -162,10 +162,19 @@ Json usual_recipients(const RekeyOptions& options, Client& client) {
   return machines;
 }
 
+Names addresses_of(const Json& machines) {
+  Names addresses;
+  for (const Json& machine : machines) {
+    if (machine.at("state") == "up") addresses.push_back(machine.at("address"));
+  }
+  return addresses;
+}
+
 void begin_change(const RekeyOptions& options, Claimant& claimant) {
   Client client = options.where.connect_directly();
   const Json machines = options.to.empty() ? usual_recipients(options, client)
                                            : stated_recipients(options.where.dir, options.to);
+  client.require_original(addresses_of(machines));
   const Credentials old = Credentials::load(options.where.dir / keeper::credentials_folder);
   const std::uint64_t generation =
       claim_all(claimant, client.tls(), machines, old.generation(), options.force);
@@ -194,13 +203,7 @@ class Change {
 
   [[nodiscard]] const Json& recipients() const { return machines_; }
 
-  [[nodiscard]] Client connect() const {
-    Names addresses;
-    for (const Json& machine : machines_) {
-      if (machine.at("state") == "up") addresses.push_back(machine.at("address"));
-    }
-    return Client(dir_, addresses);
-  }
+  [[nodiscard]] Client connect() const { return Client(dir_, addresses_of(machines_)); }
 
   void set_machines(Json machines) {
     replace_whole_file(state_in(dir_) / "machines", machines.dump());
