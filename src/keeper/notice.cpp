@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -40,10 +42,14 @@ void Notice::follow_board() {
 void Notice::tick() {
   if (tree_.hears_coordinator() && !tree_.ailing())
     hopes_until_ = now() + coordinator_patience + 4 * tree_.allowance();
-  // The others may be back within the grace, and have yet to take its files.
-  const bool may_be_needed = !all_halt_ && (machine_.blobs.keeps_files() || supervisor_.has_stakes());
-  if (given_ && !may_be_needed && now() > hopes_until_)
+  if (given_ && now() > hopes_until_ && !may_be_needed())
     stop_after({}, "no coordinator can move anything off it");
+}
+
+// The others may be back within the grace, and have yet to take what it has.
+bool Notice::may_be_needed() const {
+  return !all_halt_ && (machine_.blobs.keeps_files() || supervisor_.has_stakes() ||
+                        std::ranges::count(catalog_.health().holders, machine_.self.name) > 0);
 }
 
 void Notice::stop_after(Duration delay, const std::string& why) {

@@ -18,6 +18,7 @@ class Notice {
   void tick();
 
  private:
+  [[nodiscard]] bool may_be_needed() const;
   void stop_after(Duration delay, const std::string& why);
 
   Machine& machine_;

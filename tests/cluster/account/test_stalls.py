@@ -19,7 +19,14 @@ class StallTest(RaceCase):
     def test_a_keeper_with_files_outwaits_the_absence_of_a_coordinator(self) -> None:
         self.up(3, *LONG_GRACE)
         report = self.wait(self.submit(options=("--machines", 1)))
-        holder = report["result_copies"][0]["machine"]
+        self.assert_outwaits_the_absence(report["result_copies"][0]["machine"])
+
+    def test_so_does_a_holder_of_the_catalog_that_has_none(self) -> None:
+        self.up(3, *LONG_GRACE)
+        self.assert_outwaits_the_absence(self.settle()["catalog"]["holders"][-1])
+        self.wait(self.submit())
+
+    def assert_outwaits_the_absence(self, holder: str) -> None:
         self.add("empty")
         self.settle()
         self.troth("down")
