@@ -17,4 +17,4 @@
 - **Cause.** One endpoint's word that a key was absent was believed.
 - **Fix.** The other endpoints are asked too. That costs a read from each, only for a key that is absent.
 - **Test.** `test_so_is_one_that_hides_the_coordinator_and_the_id`.
-- **Left.** One member's word still settles a write. So the same can follow if it gives an old revision of the coordinator's key, or no other endpoint answers.
+- **Left.** One member's word still settled a write. That was [mended later](site-member-confirmed-alone.md).

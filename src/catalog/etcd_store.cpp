@@ -215,8 +215,9 @@ void EtcdStore::require_echo(const std::string& key, const json& pairs, const js
                   std::min(deadline, now() + max_patience));
     if (then && !then->value("kvs", json::array()).empty()) return;
   }
-  throw std::runtime_error(fmt::format("{} is damaged or was edited; mend it, or to take it as it is, delete {}",
-                                       endpoint, place_.echo_of(key)));
+  throw std::runtime_error(
+      fmt::format("{} is damaged or was edited; mend it, or to take it as it is, delete {}", endpoint,
+                  place_.echo_of(key)));
 }
 
 json EtcdStore::guards() const {
@@ -460,8 +461,9 @@ Outcome EtcdStore::write(const Transaction& transaction, Instant deadline) {
     judge = endpoint;
     return verdict.has_value();
   };
-  const bool unanswered =
-      persist_echoed({place_.records + leader_key, receipt.key}, [&] { return compose_commit(transaction, receipt, nonce); }, accept, deadline);
+  const bool unanswered = persist_echoed(
+      {place_.records + leader_key, receipt.key}, [&] { return compose_commit(transaction, receipt, nonce); },
+      accept, deadline);
   Outcome outcome{unanswered || verdict ? Status::unknown : Status::unavailable};
   if (verdict && place_.confirms && !(is_plain && verdict->value.ends_with('+')))
     verdict = confirm<Verdict>({{judge, *verdict}}, judge, range_request(receipt.key), &EtcdStore::verdict_in,

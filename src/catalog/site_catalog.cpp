@@ -153,8 +153,8 @@ std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(const Progress& 
   std::optional<Progress> progress;
   for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
     if (progress) unchecked_.try_another();
-    const Listing listing =
-        unchecked_.read(std::string(progress_prefix), true, progress ? now() + site_override_limit : deadline);
+    const Listing listing = unchecked_.read(std::string(progress_prefix), true,
+                                            progress ? now() + site_override_limit : deadline);
     if (listing.status != Status::ok) return std::nullopt;
     progress.emplace();
     for (const Record& record : listing.records) {
@@ -264,7 +264,7 @@ bool SiteCatalog::is_fit(Instant deadline) {
   const std::optional<Progress> progress = read_progress(known, deadline);
   std::string objection;
   if (progress && has_lost_writes(*progress, known)) {
-    if (write_back(*progress)) return false;  // the next call finds it fit
+    if (write_back(*progress)) return false;                     // the next call finds it fit
     disown(*progress, std::max(deadline, now() + unfit_pause));  // silent endpoints may have used it up
     objection = fmt::format(
         "the site's etcd has lost writes; bring its data back, or go on without them with `troth forget "
