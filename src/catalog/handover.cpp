@@ -373,7 +373,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     std::ranges::transform(voters, std::back_inserter(next.last_override.voters), &Holder::machine);
   }
   if (plan.rival_era >= plan.old.era && plan.rival_era != 0) next.last_override = {next.token, last_era};
-  if (const std::vector<Write> writes = plan.tidy(table.select("", true)); !writes.empty())
+  if (const std::vector<Write> writes = plan.tidy(table.select("", true), plan.old.era); !writes.empty())
     table.apply(writes);
   const json found{{"layout", next}, {"table", table}};
   const Duration limit = step_limit + time_to_send(encode(found).size() * next.holders.size());

@@ -36,7 +36,7 @@ struct Handover {
   std::set<std::string> lost;  // that the operator gave up on, whether voters or not
   std::string splits_from;     // the cluster's id, if the new era is to be of another
   std::function<std::string(const std::vector<Record>&)> digest;  // these two as in Options
-  std::function<std::vector<Write>(const std::vector<Record>&)> tidy;
+  decltype(Options::tidy) tidy;
   // Optional. It sees the records before any copy is replaced, and may throw. With them come sentences on
   // what is lost for other reasons than the absence of `lost`.
   std::function<void(const Table&, std::vector<std::string>)> approve;

@@ -38,9 +38,9 @@ Options completed(Options options) {
       return std::string();  // which equals no other
     }
   };
-  options.tidy = [tidy = std::move(options.tidy)](const std::vector<Record>& records) {
+  options.tidy = [tidy = std::move(options.tidy)](const std::vector<Record>& records, std::uint64_t era) {
     try {
-      return tidy ? tidy(records) : std::vector<Write>();
+      return tidy ? tidy(records, era) : std::vector<Write>();
     } catch (const std::exception&) {
       return std::vector<Write>();  // the catalog opens all the same
     }

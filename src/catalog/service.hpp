@@ -77,8 +77,8 @@ struct Options {
   std::function<std::string(const std::vector<Record>&)> digest;
   // Optional. While a key begins with this, the files keep room for any transaction on a full disk.
   std::string erasable;
-  // Optional. What to change in those records before a new era is founded on them, and may throw.
-  std::function<std::vector<Write>(const std::vector<Record>&)> tidy;
+  // Optional. What to change in the records of that era before a new one is founded on them, and may throw.
+  std::function<std::vector<Write>(const std::vector<Record>&, std::uint64_t era)> tidy;
 };
 
 // For `troth status`.

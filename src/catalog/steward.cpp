@@ -44,8 +44,11 @@ void Steward::step() {
   if (std::exchange(token_, layout.token) != layout.token) era_seen_ = era_active_ = now();
   withdraw_if_heard(layout);
   heal(layout);
-  if (const std::uint64_t era = era_to_end_; era > cleared_era_ && replica_.clear_up_to(era))
-    cleared_era_ = era;
+  if (const std::uint64_t era = era_to_end_; era > cleared_era_) {
+    if (peers_.aloof() && replica_.has_file())  // or it would never hear the holders serve
+      (void)peers_.ask(layout.holders, "greet", nullptr, now() + Peers::holder_silence);
+    if (replica_.clear_up_to(era)) cleared_era_ = era;
+  }
   if (now() < next_handover_) return;
   consider_conceding(layout);
   if (layout.era == 0) {

@@ -18,6 +18,7 @@ json serve(Service& service, const json& request) {
   if (verb == "list") return service.store().list(request.at("prefix"), timeout);
   if (verb == "commit") return service.store().commit(request.get<Transaction>(), timeout);
   if (verb == "introduce") service.introduce(request.at("contact"));
+  if (verb == "stay_aloof") service.set_aloof(true);
   if (verb == "end_era") service.end_era(service.health().era);
   if (verb == "give_up_on") (void)service.give_up_on(request.at("machines"), false);
   if (verb == "note_forgotten") service.note_forgotten(request.at("machines"));

@@ -57,6 +57,17 @@ class Moving(ClusterTest):
         if not was_dropped_first:
             self.assert_stalled(second, "waiting for m2")
 
+    def test_a_former_holder_that_is_out_of_touch_drops_its_copy_of_an_ended_era(self) -> None:
+        (first, _, former), _ = self.replace_a_holder()
+        former.join(first)
+        wait_until(lambda: former.name not in former.health()["holders"], "it knows that it was replaced")
+        former.process.ask({"verb": "stay_aloof"})
+        self.assertTrue((former.dir / "records").exists())
+        for machine in (former, first):
+            machine.process.ask({"verb": "end_era"})
+        wait_until(lambda: not (former.dir / "records").exists(), "it drops its copy")
+        self.assertEqual(first.keys(), {"job 0"})
+
     def test_an_etcd_that_can_lose_writes_is_not_used(self) -> None:
         program = self.root / "etcd"
         real = shutil.which("etcd")

@@ -204,6 +204,18 @@ class ReleasesTest(ReleaseCase):
         self.succeed("keeper", "--dir", self.folder("m2"), "--detach")
         eventually("no file has them", lambda: not files_with(TOKENS["talking"], self.dir))
 
+    def test_so_does_one_that_was_replaced_before_the_upgrade(self) -> None:
+        self.unpack(HERE / "180993d5/later.tar.xz")
+        old = shutil.copytree(self.folder("m2") / "catalog", self.scratch / "old", ignore=shutil.ignore_patterns("peers"))
+        self.troth("up", "--restored")
+        self.troth("up", "--machines", 4)
+        self.kill_machines("m3")
+        shutil.copytree(old, self.folder("m3") / "catalog", dirs_exist_ok=True)  # as if it had once been a holder
+        self.assertTrue(files_with(TOKENS["talked"], self.folder("m3") / "catalog"))
+        self.succeed("keeper", "--dir", self.folder("m3"), "--detach")
+        eventually("they are gone", lambda: not files_with(TOKENS["talked"], self.folder("m3") / "catalog"))
+        self.assert_has_talked("talked", LARGE_MEBIBYTES)
+
     def test_a_backup_of_an_earlier_release_is_asked_what_it_is(self) -> None:
         self.unpack(HERE / "0.1.0/2.tar.xz")
         self.dir = shutil.copytree(self.dir, self.scratch / "backup")

@@ -11,6 +11,7 @@ namespace troth::keeper {
 namespace {
 
 constexpr std::size_t piece_bytes = std::size_t{256} << 10;
+constexpr int last_protocol_with_values = 4;  // that of 0.3.0
 constexpr std::string_view piece_prefix = "submission/";
 
 std::string piece_key(const std::string& life, std::size_t index) {
@@ -100,8 +101,13 @@ void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then) {
   ledger.write(key, text_of(std::move(record), pieces), std::move(then));
 }
 
-std::vector<catalog::Write> forget_ended_jobs_values(const std::vector<catalog::Record>& records) {
+std::vector<catalog::Write> forget_ended_jobs_values(const std::vector<catalog::Record>& records,
+                                                     std::uint64_t era) {
   std::vector<catalog::Write> writes;
+  // A former holder's copy may have those of jobs that have since been deleted, which no record shows.
+  if (const auto leader = std::ranges::find(records, leader_key, &catalog::Record::key);
+      leader != records.end() && Json::parse(leader->value).value("format", 0) <= last_protocol_with_values)
+    writes.push_back({tainted_era_key, to_text(era)});
   StoredJobs stored = read_jobs(records);
   for (JobRecord& job : stored.jobs) {
     if (!has_ended(job.state) || !has_values(job.submission)) continue;

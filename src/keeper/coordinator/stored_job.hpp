@@ -28,8 +28,9 @@ struct StoredJobs {
 void write_job(Ledger& ledger, JobRecord record, bool is_new, Action then);
 void erase_job(Ledger& ledger, const JobRecord& record, Action then);
 
-// What takes the variables that earlier releases recorded out of the jobs that have ended. May throw.
+// What takes the variables that earlier releases recorded out of the jobs that have ended, and has
+// former holders drop their copies of that `era`. May throw.
 [[nodiscard]] std::vector<catalog::Write> forget_ended_jobs_values(
-    const std::vector<catalog::Record>& records);
+    const std::vector<catalog::Record>& records, std::uint64_t era);
 
 }  // namespace troth::keeper
