@@ -6,4 +6,5 @@
 - **Test.** tests/cluster/operator/test_open_folders.py, `test_the_group_of_a_clusters_folder_cannot_replace_what_is_in_it`.
 - **Cost.** If `--dir` is a folder that colleagues work in, they can no longer replace each other's files at its top.
 - **Left.** In a sticky folder the group can still make a name that Troth has yet to use. Settings, credentials and folders of another owner are refused, but other files are not checked.
+  A file named `stop` ends a keeper on loopback, as tests/open/test_group_folder.py shows. Only taking the group's right to write closes every such name, and that would lock colleagues out of a project's folder.
   The owners of the folders above are still trusted. Their modes are not the user's to change, and a colleague's project has the very owner and mode that a trap has.
