@@ -206,7 +206,8 @@ class ReleasesTest(ReleaseCase):
 
     def test_so_does_one_that_was_replaced_before_the_upgrade(self) -> None:
         self.unpack(HERE / "180993d5/later.tar.xz")
-        old = shutil.copytree(self.folder("m2") / "catalog", self.scratch / "old", ignore=shutil.ignore_patterns("peers"))
+        old = shutil.copytree(self.folder("m2") / "catalog", self.scratch / "old")
+        (old / "peers").unlink()
         self.troth("up", "--restored")
         self.troth("up", "--machines", 4)
         self.kill_machines("m3")
