@@ -6,4 +6,4 @@
 - **Fix.** The order says whether the trunk inherits groups. If so, it gives them up, which stops them, before it runs any itself. A bundle never shares a small buffer.
 - **Test.** tests/cluster/rounds/test_busy_trunks.py.
 - **Cost.** A trunk that stays busy waits up to ten minutes before it runs such stages. A group that an earlier release held begins again if its arguments share a small buffer.
-- **Still open.** [A dispatcher that is made without the trunk's asking](../../experiments/presumed-wants.patch) did not pass its test: in seven runs of seven the root's machine never finished its drain. That test is now tests/open/test_neglected_groups.py.
+- **Still open.** [A dispatcher that is made without the trunk's asking](../../experiments/presumed-wants.patch) did not pass its test: in seven runs of seven the root's machine never finished its drain, which it does not without that change either. The calls of `run_here` in `on_quiet` are not guarded. That test is now tests/open/test_neglected_groups.py.

@@ -5,10 +5,10 @@
 
 #include "catalog/etcd_process.hpp"
 #include "cli/receipts.hpp"
+#include "control/records.hpp"
 #include "folder/blob_store.hpp"
 #include "folder/config.hpp"
 #include "folder/set_aside.hpp"
-#include "keeper/membership/ledger.hpp"
 
 namespace troth::cli {
 

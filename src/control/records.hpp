@@ -25,6 +25,8 @@
 
 namespace troth::keeper {
 
+inline constexpr std::string_view job_prefix = "job/";  // of the catalog's keys
+
 using Json = nlohmann::json;
 using Names = std::vector<std::string>;
 
@@ -127,7 +129,7 @@ TROTH_JSON(Effort, tasks, work_seconds, fraction, parts)
 
 // A job's groups, as its dispatcher counts them.
 struct GroupTally {
-  std::string dispatcher;  // random; "" until that is in charge, and has the trunk's requests
+  std::string dispatcher;  // random; "" until that is in charge
   std::uint64_t out = 0;   // that the trunk waits for
   std::uint64_t running = 0;
   std::uint64_t recovering = 0;  // that a fault has stopped, and that are yet to run again

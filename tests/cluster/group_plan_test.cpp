@@ -215,6 +215,18 @@ class Cluster {
   std::set<std::uint64_t> saved_;  // in the trunk's checkpoint
 };
 
+// An open bug; see tests/open/test_copies.py.
+TEST(GroupPlan, DISABLED_AGroupOfOneMachineAmong65HasThreeCopies) {
+  Cluster cluster(1, 65, 65, 20s);
+  std::size_t most = 0;
+  cluster.run([&] {
+    for (const auto& [id, order] : cluster.machines.at("m0").orders)
+      most = std::max(most, order.holders.size());
+  });
+  ASSERT_GE(most, 2U);
+  EXPECT_GE(most, 3U) << "it has two copies";
+}
+
 TEST(GroupPlan, AnswersEachRequestOnceWithItsOwnResultWhateverFails) {
   for (unsigned seed = 1; seed <= 400 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

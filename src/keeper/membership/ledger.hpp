@@ -13,7 +13,6 @@ namespace troth::keeper {
 
 using catalog::leader_key;
 inline constexpr const char* members_key = "members";
-inline constexpr std::string_view job_prefix = "job/";
 
 class Ledger {
  public:

@@ -206,7 +206,6 @@ class UpkeepTest(Stocked):
                 sound.update(kind.files_in(self.folder("m0")))
             for file in sound:
                 decay(file)
-            # Checkpoints are read only every few hours, or before a holder goes.
             kept = {file.name: contents for file, contents in sound.items() if file.match("kept/*/*")}
             for file in sound:
                 os.utime(file)
