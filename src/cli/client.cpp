@@ -288,7 +288,12 @@ void Client::require_original(const Names& keepers) {
   insist_on_original();
   if (!may_be_copy_ && !is_unproven_) return;
   addresses_.insert(addresses_.begin(), keepers.begin(), keepers.end());
-  (void)call("ping", Json::object());
+  try {
+    (void)call("ping", Json::object());
+  } catch (const keeper::Refusal&) {
+    // Only the checks before the request matter. The caller's own request will say why a keeper refuses.
+    if (may_be_copy_) throw;
+  }
 }
 
 Connection& Client::connection() {
