@@ -19,9 +19,11 @@ struct stat state_of(const fs::path& path, decltype(&::stat) examine) {
   return state;
 }
 
+bool is_trusted(uid_t owner) { return owner == ::geteuid() || owner == 0; }
+
 void require_owner(const fs::path& path) {
   for (const auto examine : {::lstat, ::stat}) {
-    if (const uid_t owner = state_of(path, examine).st_uid; owner != ::geteuid() && owner != 0) {
+    if (const uid_t owner = state_of(path, examine).st_uid; !is_trusted(owner)) {
       throw std::runtime_error(
           fmt::format("{} belongs to another account (user {}); use one of your own", path.string(), owner));
     }
@@ -57,13 +59,20 @@ void require_guarded_way(const fs::path& folder) {
   }
 }
 
-// A folder that is in use may be a project's too, so its group may still add to it.
+bool holds_anothers(const fs::path& folder) {
+  for (const fs::path& entry : fs::directory_iterator(folder)) {
+    if (struct stat state{}; ::lstat(entry.c_str(), &state) == 0 && !is_trusted(state.st_uid)) return true;
+  }
+  return false;
+}
+
+// A folder in which colleagues work is a project's too, so they may still add to it.
 void keep_from_group(const fs::path& folder) {
   const struct stat state = state_of(folder, ::stat);
   if (state.st_uid != ::geteuid() || (state.st_mode & (S_IWGRP | S_ISVTX)) != S_IWGRP) return;
   // Some file systems have no modes.
   (void)::chmod(folder.c_str(),
-                fs::is_empty(folder) ? state.st_mode & ~mode_t{S_IWGRP} : state.st_mode | S_ISVTX);
+                holds_anothers(folder) ? state.st_mode | S_ISVTX : state.st_mode & ~mode_t{S_IWGRP});
 }
 
 }  // namespace

@@ -17,8 +17,8 @@ class GroupFolderTest(ClusterTest):
         self.dir.mkdir()
         os.chown(self.dir, 0, COLLEAGUE)
         self.dir.chmod(0o775)
-        if TRIGGER:
-            (self.dir / "notes").touch()
+        (self.dir / "notes").touch()
+        os.chown(self.dir / "notes", COLLEAGUE if TRIGGER else 0, COLLEAGUE)
         self.troth("keeper", "--machines", 1, "--listen", "127.0.0.1:0", "--detach")
         subprocess.run(["touch", self.dir / "stop"], user=COLLEAGUE, group=COLLEAGUE, check=False)
         self.assertFalse((self.dir / "stop").exists(), "a colleague has added it")

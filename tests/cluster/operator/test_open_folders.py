@@ -40,10 +40,20 @@ class OpenFolderTest(ClusterTest):
         self.wait(self.submit())
         self.assertEqual(self.succeed("run", "--workers", 1, "--disk", "new/disk", *self.scripted()), "hello\n")
 
-    def test_the_group_of_a_clusters_folder_cannot_replace_what_is_in_it(self) -> None:
+    def mode_after_a_start(self) -> int:
+        self.dir.chmod(0o2775)
+        self.up()
+        self.troth("down")
+        return self.dir.stat().st_mode & 0o7777
+
+    def test_the_group_of_a_clusters_folder_cannot_add_to_it(self) -> None:
         self.dir.mkdir(parents=True)
-        for expected in (0o2755, 0o3775):  # it is empty only the first time
-            self.dir.chmod(0o2775)
-            self.up()
-            self.assertEqual(self.dir.stat().st_mode & 0o7777, expected)
-            self.troth("down")
+        self.assertEqual(self.mode_after_a_start(), 0o2755)
+        self.assertEqual(self.mode_after_a_start(), 0o2755, "now that it is not empty")
+
+    @unittest.skipUnless(os.geteuid() == 0, "needs root, to give a file away")
+    def test_the_group_of_a_shared_folder_cannot_replace_what_is_in_it(self) -> None:
+        self.dir.mkdir(parents=True)
+        (self.dir / "notes").touch()
+        os.chown(self.dir / "notes", 65534, 65534)
+        self.assertEqual(self.mode_after_a_start(), 0o3775)
