@@ -39,6 +39,7 @@ Bytes steal() {
 
 void peek(const std::string& way) {
   std::ofstream seen("seen");
+  if (way == "tell") seen << std::cin.tellg() << ' ' << std::ftell(stdin) << ' ' << lseek(0, 0, SEEK_CUR);
   if (way == "rewind") std::rewind(stdin);
   if (way == "seek") lseek(STDIN_FILENO, 0, SEEK_SET);
   if (way == "measure") std::cin.seekg(0, std::ios::end).seekg(0);

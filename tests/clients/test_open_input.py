@@ -69,6 +69,14 @@ class DecoyTest(CourierCase):
                         self.assertEqual(ended.returncode, 1)
                         self.assertIn("was read after troth::run had begun", ended.stderr)
 
+    def test_a_task_may_ask_for_its_place_and_gets_no_wrong_one(self) -> None:
+        (self.scratch / "numbers").write_text("12")
+        (self.scratch / "large").write_text("1" * 100_000)
+        for form, place in {"{} <numbers": "0", "{} </dev/null": "0", "{} <large": "-1", "echo 1 | {}": "-1"}.items():
+            with self.subTest(form):
+                self.assert_gives("", self.execute("sh", "-c", form.format(f"{COURIER} peek tell")))
+                self.assertEqual((self.scratch / "seen").read_text().split(), [place] * 3)
+
     def test_a_tasks_child_that_measures_the_input_gets_no_wrong_number(self) -> None:
         (self.scratch / "numbers").write_text("12")
         (self.scratch / "large").write_text("1" * 100_000)

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <cstdio>
 
 #include "runtime/guest/imports.hpp"
 #include "runtime/guest/seeks.hpp"
@@ -22,6 +23,7 @@ struct HollowDecoy {
 std::atomic<const HollowDecoy*> hollow_decoy = nullptr;  // never destroyed, since tasks may outlast main()
 decltype(&pread) library_pread = nullptr;
 decltype(&mmap) library_mmap = nullptr;
+long (*library_ftell)(std::FILE*) = nullptr;
 
 bool is_hollow(int descriptor) {
   const HollowDecoy* const decoy = hollow_decoy.load();
@@ -45,14 +47,26 @@ void* guarded_mmap(void* address, std::size_t bytes, int access, int kind, int d
   return MAP_FAILED;
 }
 
+long guarded_ftell(std::FILE* stream) {
+  return asks_place_in_decoy(stream->_fileno, 0, SEEK_CUR) ? -1 : library_ftell(stream);
+}
+
 }  // namespace
 
 void hide_byte_of_decoy(int decoy, const std::vector<int>& descriptors) {
   hollow_decoy = new HollowDecoy{file_of(decoy), descriptors};
   redirect_calls([](std::string_view name, void* function) -> void* {
     if (name == "pread" || name == "pread64") return in_place_of(library_pread, function, guarded_pread);
+    if (name == "ftell" || name == "ftello" || name == "ftello64")
+      return in_place_of(library_ftell, function, guarded_ftell);
     return name == "mmap" || name == "mmap64" ? in_place_of(library_mmap, function, guarded_mmap) : nullptr;
   });
+}
+
+bool asks_place_in_decoy(int descriptor, off_t offset, int whence) {
+  if (offset != 0 || whence != SEEK_CUR || !is_hollow(descriptor)) return false;
+  errno = ESPIPE;
+  return true;
 }
 
 bool pass_byte_of_decoy(int descriptor) {

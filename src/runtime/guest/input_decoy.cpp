@@ -78,7 +78,7 @@ InputDecoy::InputDecoy() {
     stand_for_stream();
     hide_byte_of_decoy(decoy_, readers);
   }
-  lseek(decoy_, past_the_end, SEEK_SET);
+  lseek(decoy_, is_whole_ ? 0 : past_the_end, SEEK_SET);
   const std::array<timespec, 2> never{};
   checked(futimens(decoy_, never.data()));
   for (const int reader : readers) {

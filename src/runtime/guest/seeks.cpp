@@ -84,7 +84,8 @@ bool prepare_to_seek(std::FILE* stream, off_t offset, int whence) {
 
 int seek_stream(std::FILE* stream, off_t offset, int whence) {
   constexpr int both_directions = 3;
-  if (!prepare_to_seek(stream, offset, whence)) return -1;
+  if (asks_place_in_decoy(stream->_fileno, offset, whence) || !prepare_to_seek(stream, offset, whence))
+    return -1;
   const bool has_moved = library_fseeko != nullptr
                              ? library_fseeko(stream, offset, whence) == 0
                              : _IO_seekoff(stream, offset, whence, both_directions) != -1;
@@ -93,6 +94,7 @@ int seek_stream(std::FILE* stream, off_t offset, int whence) {
 }
 
 off_t seek_alone(int descriptor, off_t offset, int whence) {
+  if (asks_place_in_decoy(descriptor, offset, whence)) return -1;
   if (may_part(descriptor, offset, whence) && !take_own_place(descriptor, offset, whence)) return -1;
   const off_t place = seek(descriptor, offset, whence);
   if (place >= 0 && place < hollow_decoy_bytes) pass_byte_of_decoy(descriptor);
