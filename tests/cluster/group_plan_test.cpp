@@ -339,6 +339,18 @@ TEST(GroupPlan, AGroupWithNoCheckpointTakesItsWorkToAQuickerMachine) {
   EXPECT_EQ(tally.tasks_rerun, 0U);
 }
 
+TEST(GroupPlan, ALaggingGroupWhoseTasksTakeNoCpuHasTimeToSaveThem) {
+  Cluster cluster(1, 2, 2, 30s);
+  cluster.steps_between_cuts = 100000;
+  for (auto& [name, machine] : cluster.machines) machine.cpu_share = 0.001;
+  cluster.machines["m0"].speed = 1000;
+  cluster.machines["m1"].speed = 300;
+  cluster.run();
+  const GroupTally tally = cluster.plan->tally().groups;
+  EXPECT_EQ(tally.moved, 1U);
+  EXPECT_EQ(tally.tasks_rerun, 0U);
+}
+
 TEST(GroupPlan, LeavesOutAMachineThatIsUnfitOrOfAnotherKind) {
   Cluster cluster(1, 4, 12, 10s);
   cluster.machines["m1"].identity = "other";

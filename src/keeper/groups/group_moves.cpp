@@ -121,7 +121,13 @@ double GroupPlan::Group::seconds_to_move() const {
 // Its final cut gets as long as the work that it would save took, unless that is hopeless.
 void GroupPlan::move(Group& group, const std::string& machine, Instant now) {
   const Hand& hand = hand_of(group);
-  const double at_stake = (group.tally.cpu_seconds - group.committed_cpu_seconds) / hand.report.workers;
+  double at_stake = (group.tally.cpu_seconds - group.committed_cpu_seconds) / hand.report.workers;
+  // Tasks that wait, as for a disk, take time but no CPU.
+  if (!is_starved(group.order.machines.front()) && usual_.tasks > 0) {
+    const auto unsaved =
+        static_cast<double>(group.tasks() - std::min(group.tasks(), group.order.saved_tasks));
+    at_stake = std::max(at_stake, std::min(unsaved / usual_.pace(), group.seconds_until(now)));
+  }
   const bool is_hopeless =
       group.tally.tasks == 0 || (hand.is_starved && at_stake * starved_share < group.seconds_to_move());
   group.moves_by = now + to_duration(is_hopeless ? 0 : std::max(at_stake, group.seconds_to_move()));

@@ -43,11 +43,20 @@ class BusyTrunkTest(BusyTrunkCase):
     def test_groups_stop_before_they_run_beside_droppable_work(self) -> None:
         job = self.make_busy("droppable")
         first_runs = {int(step.process) for step in self.steps("other")}
+        # A group that lags moves, which ends its first process too.
+        eventually("they are given up", lambda: self.job(job)["groups"]["given_up"])
         eventually("they have stopped", lambda: not first_runs & set(self.processes()))
         self.end("other", "trunk")
         self.assertIn("droppable", self.wait(job)["groups"]["given_up"])
-        is_second = [int(step.process) not in first_runs for step in self.steps("other")]
-        self.assertEqual(is_second, sorted(is_second))
+        for group in ("other1", "other2"):
+            is_later = [int(step.process) not in first_runs for step in self.steps(group)]
+            self.assertEqual(is_later, sorted(is_later))
+        steps = self.steps("other")
+        last_places = {step.name: place for place, step in enumerate(steps)}
+        in_trunk = min(last_places["other1.0"], last_places["other2.0"])
+        in_groups = {int(step.process) for step in steps[:in_trunk]}
+        self.assertLessEqual(first_runs, in_groups)
+        self.assertEqual([step for step in steps[in_trunk:] if int(step.process) in in_groups], [])
 
     def test_arguments_that_share_a_small_buffer_are_the_same_after_a_restore(self) -> None:
         self.assert_none_began_again(self.begin_groups("shared"))
