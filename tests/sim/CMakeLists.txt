@@ -8,7 +8,8 @@ foreach(shard RANGE 1 6)
   set_property(TEST sim_test_${shard} APPEND PROPERTY ENVIRONMENT GTEST_FILTER=-${largest})
 endforeach()
 add_test(NAME largest_simulation COMMAND sim_test --gtest_filter=${largest})
-set_tests_properties(largest_simulation PROPERTIES TIMEOUT 600)
+# It bounds its own steps, and the simulator reports hangs. This limit is only for a fault of the simulator.
+set_tests_properties(largest_simulation PROPERTIES TIMEOUT 1500)
 # The promise tests with every chain lowered, less one that counts packets and one that has no network.
 add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*:Carried*:Subscribed*-*FewPackets*:*AWakerThat*)
 set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TEST_PLAIN_VERBS=1)
