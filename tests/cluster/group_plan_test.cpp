@@ -29,6 +29,7 @@ struct Machine {
   int paused_steps = 0;
   double cpu_share = 1;  // which `speed` leaves out
   Duration hears_every = step_time;
+  bool is_cut_off = false;  // from the dispatcher alone
 };
 
 class Cluster {
@@ -95,6 +96,7 @@ class Cluster {
     for (auto& [name, machine] : machines) {
       if (now < machine.dead_until) continue;
       work(name, machine);
+      if (machine.is_cut_off) continue;
       HandReport report = machine.report;
       if (!std::exchange(machine.has_told_orders, true)) {
         for (const auto& [id, order] : machine.orders) report.orders.push_back(order);
@@ -105,7 +107,7 @@ class Cluster {
     count_doubled();
     plan->advance(now);
     for (const auto& [name, orders] : plan->take_orders()) {
-      if (now < machines[name].dead_until) continue;
+      if (now < machines[name].dead_until || machines[name].is_cut_off) continue;
       if (now.time_since_epoch() % machines[name].hears_every != 0s) {
         plan->repeat_orders(name);
         continue;
@@ -297,6 +299,23 @@ TEST(GroupPlan, NoGroupRunsTwiceAtOnceBesideASlowMachine) {
     EXPECT_GT(cluster.plan->tally().groups.moved, 0U);
     EXPECT_EQ(cluster.doubled, 0);
   }
+}
+
+TEST(GroupPlan, ANewPlanStartsNoGroupUntilAMachineThatItCannotHearHasStopped) {
+  Cluster cluster(1, 6, 5, 60s);
+  Machine& far = cluster.machines["m3"];
+  const Instant cut = cluster.now + 5s;
+  cluster.run([&] {
+    if (cluster.now == cut) {
+      ASSERT_TRUE(far.report.share.started);
+      far.is_cut_off = true;
+      cluster.replace_dispatcher();
+    }
+    if (cluster.now != cut + 10s) return;
+    far.orders.clear();
+    cluster.plan->lose("m3");
+  });
+  EXPECT_EQ(cluster.doubled, 0);
 }
 
 TEST(GroupPlan, AStarvedGroupChangesPlacesBeforeAnyMachineIsFree) {

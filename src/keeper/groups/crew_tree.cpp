@@ -48,6 +48,12 @@ Names CrewTree::tick(unsigned patience) {
   return lost;
 }
 
+bool CrewTree::vacate(const std::string& machine, const Seat& seat) {
+  if (!members_.contains(machine) || seat_of(machine) != seat) return false;
+  reseat({machine});
+  return true;
+}
+
 Names CrewTree::unseat(const std::string& machine) {
   if (const auto gang = gangs_.find(foreman_of(machine));
       gang != gangs_.end() && gang->second.erase(machine) > 0)

@@ -21,6 +21,19 @@ struct Seat {
 TROTH_JSON(Seat, boot, serial)
 using Seats = std::map<std::string, Seat>;  // by machine
 
+// Tells a machine that its dispatcher cannot hear to stop its group, and to take no more orders from that
+// seat or an earlier one. It goes there and back by the cluster's tree, which has every machine that is up.
+struct Dismissal {
+  std::string job;
+  std::string life;
+  std::uint32_t attempt = 0;  // of the trunk
+  std::string dispatcher;     // this and the next are machines' names
+  std::string machine;
+  Seat seat;
+  bool is_obeyed = false;
+};
+TROTH_JSON(Dismissal, job, life, attempt, dispatcher, machine, seat, is_obeyed)
+
 class CrewTree {
  public:
   static constexpr std::size_t fan_out = 32;
@@ -33,6 +46,9 @@ class CrewTree {
   [[nodiscard]] bool hear(const std::string& machine, std::uint64_t serial);
   // Returns those that have not been heard for `patience` ticks.
   [[nodiscard]] Names tick(unsigned patience);
+  [[nodiscard]] const Seat& seat_of(const std::string& machine) const { return members_.at(machine).seat; }
+  // Gives the machine another seat. Returns false, and does nothing, if `seat` is no longer its own.
+  [[nodiscard]] bool vacate(const std::string& machine, const Seat& seat);
 
   // "" stands for the dispatcher in both of these.
   [[nodiscard]] const std::string& foreman_of(const std::string& machine) const {

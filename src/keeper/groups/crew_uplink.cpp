@@ -23,6 +23,13 @@ bool CrewUplink::admit(const std::shared_ptr<Connection>& caller, const Json& re
   return true;
 }
 
+bool CrewUplink::dismiss(const Dismissal& dismissal) {
+  if (Stamp{dismissal.attempt, dismissal.seat.serial} < turn_) return false;
+  drop();
+  turn_ = {dismissal.attempt, dismissal.seat.serial + 1};
+  return true;
+}
+
 bool CrewUplink::hear(const std::shared_ptr<Connection>& caller, const Json& message) {
   if (caller != caller_) return false;
   if (message.contains("seats")) {

@@ -17,6 +17,8 @@ class CrewUplink {
 
   // Returns false for a call that has an earlier attempt or seat than the last.
   [[nodiscard]] bool admit(const std::shared_ptr<Connection>& caller, const Json& request);
+  // Closes the link, and refuses that seat from now on. Returns false as admit() would.
+  [[nodiscard]] bool dismiss(const Dismissal& dismissal);
   // Returns whether it has orders that this machine is to follow.
   [[nodiscard]] bool hear(const std::shared_ptr<Connection>& caller, const Json& message);
   // A foreman keeps a routine one until its next tick.

@@ -180,8 +180,11 @@ bool Dispatcher::fetch(const GroupPlan::Finished& finished) {
   return true;
 }
 
-void Dispatcher::tick() {
-  for (const std::string& name : tree_.tick(link_patience_ticks + 4 * report_ticks())) plan_.lose(name);
+std::vector<Dismissal> Dispatcher::tick() {
+  std::vector<Dismissal> dismissals;
+  for (const std::string& name : tree_.tick(link_patience_ticks + 4 * report_ticks()))
+    dismissals.push_back(
+        {order_.submission.id, order_.life, order_.attempt, machine_.self.name, name, tree_.seat_of(name)});
   send_seats();
   links_.tick();
   if (++ticks_ % sweep_ticks == 0) {
@@ -190,6 +193,17 @@ void Dispatcher::tick() {
       folder.keep_only(hashes, as_of);
     });
   }
+  request_advance();
+  return dismissals;
+}
+
+// A later seat may have brought it orders since.
+void Dispatcher::note_obeyed(const Dismissal& dismissal) {
+  if (dismissal.life != order_.life || dismissal.attempt != order_.attempt ||
+      !tree_.vacate(dismissal.machine, dismissal.seat))
+    return;
+  plan_.lose(dismissal.machine);
+  send_seats();
   request_advance();
 }
 

@@ -25,7 +25,9 @@ class Dispatcher {
   void follow(const Crew& crew);
   // A `groups` message of the trunk's, whose files are in `folder`.
   void take_requests(const Json& message, const fs::path& folder);
-  void tick();
+  // Returns what to tell the machines that it has not heard for long. Each counts as lost once it has obeyed.
+  [[nodiscard]] std::vector<Dismissal> tick();
+  void note_obeyed(const Dismissal& dismissal);
   // These two are as for a GroupPlan.
   void inherit(const GroupOrder& order) { plan_.inherit(order, now()); }
   [[nodiscard]] std::optional<std::set<Checkpoint>> checkpoints_in_use() const {

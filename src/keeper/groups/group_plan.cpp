@@ -20,6 +20,7 @@ constexpr std::size_t largest_batch = 256;
 GroupPlan::GroupPlan(std::string identity, std::function<std::string()> draw, bool may_inherit, Instant now)
     : identity_(std::move(identity)),
       draw_(std::move(draw)),
+      may_inherit_(may_inherit),
       census_until_(now + (may_inherit ? census_time : census_time / 6)) {}
 
 void GroupPlan::want(const std::vector<Request>& requests) {
@@ -75,7 +76,11 @@ void GroupPlan::hear(const std::string& machine, HandReport report, Instant now)
   hand.peak_bytes = std::max(hand.peak_bytes, hand.report.tally.peak_bytes);
 }
 
-void GroupPlan::lose(const std::string& machine) { hands_.at(machine).heard = false; }
+void GroupPlan::lose(const std::string& machine) {
+  Hand& hand = hands_.at(machine);
+  hand.heard = false;
+  hand.was_lost = true;
+}
 
 bool GroupPlan::is_heard(const std::string& machine) const {
   const auto hand = hands_.find(machine);
@@ -165,6 +170,8 @@ void GroupPlan::advance(Instant now) {
   });
   if (all_heard && !hands_.empty()) census_until_ = std::min(census_until_, now);
   if (now < census_until_ || !knows_wants_ || !failure_.empty()) return;
+  const auto may_run_any = [](const auto& each) { return !each.second.heard && !each.second.was_lost; };
+  if (!is_in_charge_ && may_inherit_ && std::ranges::any_of(hands_, may_run_any)) return;
   if (!std::exchange(is_in_charge_, true)) past_.groups.dispatcher = draw_();
   for (auto& [id, group] : groups_) {
     if (group.stage == Stage::running) drive(group, now);

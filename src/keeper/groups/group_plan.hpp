@@ -6,7 +6,7 @@
 //    once every machine that made it has checked its copy of the program.
 // 2. A fault stops only the group that runs on that machine.
 // 3. It never judges the job. Where a job would fail, the group is handed back to the trunk.
-// 4. A group starts again only once each machine that ran it has stopped it, or is no longer heard.
+// 4. A group starts again only once each machine that ran it has stopped it, or has left the crew.
 #pragma once
 
 #include "control/policy.hpp"
@@ -42,7 +42,7 @@ class GroupPlan {
   void end_trunk_attempt();
   void note_trunk_commit();
 
-  // The machines. One that was lost counts again once it is heard.
+  // The machines. lose() requires that it has stopped its group. It counts again once it is heard.
   void set_crew(const Crew& crew);
   void hear(const std::string& machine, HandReport report, Instant now);
   void lose(const std::string& machine);
@@ -85,6 +85,7 @@ class GroupPlan {
   struct Hand {
     std::string boot;
     bool heard = false;
+    bool was_lost = false;
     std::optional<Leave> leaving;
     bool refused = false;  // its nodes are not like the trunk's
     Bench bench;
@@ -235,6 +236,7 @@ class GroupPlan {
 
   const std::string identity_;
   const std::function<std::string()> draw_;
+  const bool may_inherit_;
   Instant census_until_;  // nothing is assigned before all have said what they run, or before this
   std::map<std::string, Hand, NaturalOrder> hands_;
   Names staying_;               // that are heard

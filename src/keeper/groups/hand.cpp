@@ -72,6 +72,13 @@ bool Hand::admit(const std::shared_ptr<Connection>& dispatcher, const Json& requ
   return true;
 }
 
+bool Hand::dismiss(const Dismissal& dismissal) {
+  if (!uplink_.dismiss(dismissal)) return false;
+  end_attempt();
+  around_.on_share();
+  return true;
+}
+
 void Hand::hear(const std::shared_ptr<Connection>& dispatcher, const Json& message) {
   if (!uplink_.hear(dispatcher, message)) return;
   report_ticks_ = message.at("report_ticks");

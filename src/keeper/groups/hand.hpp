@@ -27,8 +27,9 @@ class Hand {
   Hand(Hand&&) = delete;
   Hand& operator=(Hand&&) = delete;
 
-  // These two are as for a CrewUplink.
+  // These three are as for a CrewUplink.
   [[nodiscard]] bool admit(const std::shared_ptr<Connection>& dispatcher, const Json& request);
+  [[nodiscard]] bool dismiss(const Dismissal& dismissal);
   void hear(const std::shared_ptr<Connection>& dispatcher, const Json& message);
   void tick();
   // A dispatcher ends, with the results that it has fetched, once the trunk's root is on another machine.

@@ -52,7 +52,20 @@ void JobGroups::follow_board() {
 
 void JobGroups::tick() {
   if (hand_) hand_->tick();
-  if (dispatcher_) dispatcher_->tick();
+  if (!dispatcher_) return;
+  for (const Dismissal& each : dispatcher_->tick()) tree_.tell(each.machine, {{"dismissal", each}});
+}
+
+void JobGroups::hear_dismissal(const Machine& machine, const Tree& tree, JobGroups* groups,
+                               Dismissal dismissal) {
+  if (dismissal.is_obeyed) {
+    if (groups != nullptr && groups->dispatcher_) groups->dispatcher_->note_obeyed(dismissal);
+    return;
+  }
+  const bool has_hand = groups != nullptr && groups->hand_ && groups->life_ == dismissal.life;
+  if (dismissal.seat.boot != machine.self.boot || (has_hand && !groups->hand_->dismiss(dismissal))) return;
+  dismissal.is_obeyed = true;
+  tree.tell(dismissal.dispatcher, {{"dismissal", dismissal}});
 }
 
 void JobGroups::on_requests(const Json& message, const fs::path& folder) {

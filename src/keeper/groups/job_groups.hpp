@@ -26,6 +26,9 @@ class JobGroups {
   // These two are as for a Hand.
   [[nodiscard]] bool admit(const std::shared_ptr<Connection>& dispatcher, const Json& request);
   void hear(const std::shared_ptr<Connection>& dispatcher, const Json& message);
+  // On its way out or back. `groups` is null if this machine does not have that job.
+  static void hear_dismissal(const Machine& machine, const Tree& tree, JobGroups* groups,
+                             Dismissal dismissal);
 
   // Null unless a group runs here.
   [[nodiscard]] Attempt* attempt() const { return hand_ ? hand_->attempt() : nullptr; }

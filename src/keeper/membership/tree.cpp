@@ -99,7 +99,7 @@ void Tree::hear_child(const LinkPointer& child, const Json& message) {
         fmt::format("the keeper at {} was quiet for {} ms", child->address, (gap * tick_period).count()));
   child->silence.heard();
   child->heard_at = now();
-  if (message.contains("aside")) return hear_aside(message["aside"], child->name);
+  if (message.contains("aside")) return hear_aside(message, child->name);
   child->loss = message.contains("leaving") ? Loss::indirect : Loss::closed;
   if (message.contains("leaving")) return drop_child(child);
   for (const auto& [token, tally] : message.at("tallies").items()) {
@@ -240,7 +240,7 @@ Loss Tree::follow_parent(const std::shared_ptr<Connection>& connection) {
 
 void Tree::hear_parent(const Json& message) {
   parent_->silence.heard();
-  if (message.contains("aside")) return hear_aside(message["aside"], "");
+  if (message.contains("aside")) return hear_aside(message, "");
   if (message.contains("parcels")) return hear_parcels(message["parcels"], message.at("version"));
   if (message.contains("version")) {
     version_ = message["version"];
@@ -460,8 +460,19 @@ void Tree::broadcast(const Json& message) {
   for (const LinkPointer& child : children_) child->connection->post(frame);
 }
 
-void Tree::hear_aside(const Json& aside, const std::string& child) const {
-  for (const Hearer& hear : hearers_) hear(aside, child);
+void Tree::hear_aside(const Json& message, const std::string& child) const {
+  const std::string machine = message.value("for", machine_.self.name);
+  if (machine == machine_.self.name) {
+    for (const Hearer& hear : hearers_) hear(message["aside"], child);
+  } else if (const auto entry = entries_.find(machine); entry != entries_.end()) {
+    entry->second.via->connection->post(encode_frame(message));
+  } else if (parent_ && !child.empty()) {  // what has begun to go down never goes up again
+    parent_->connection->post(encode_frame(message));
+  }
+}
+
+void Tree::tell(const std::string& machine, const Json& aside) const {
+  hear_aside({{"aside", aside}, {"for", machine}}, machine_.self.name);
 }
 
 std::set<std::string> Tree::tell_children(const Json& aside) {

@@ -74,6 +74,8 @@ class Tree {
   // Returns who were told.
   std::set<std::string> tell_children(const Json& aside);
   void tell_parent(const Json& aside);
+  // To any machine in the tree, whether or not this one can call it.
+  void tell(const std::string& machine, const Json& aside) const;
 
   [[nodiscard]] const Json& board() const { return board_; }  // the common one
   [[nodiscard]] const Json* find(const std::string& key) const;
@@ -139,7 +141,8 @@ class Tree {
   void hear_child(const LinkPointer& child, const Json& message);
   void drop_child(const LinkPointer& child);
   void hear_parent(const Json& message);
-  void hear_aside(const Json& aside, const std::string& child) const;
+  // `message` has the "aside", and may say which machine it is "for". `child` is "" for the parent.
+  void hear_aside(const Json& message, const std::string& child) const;
   void note_report(Report report, const Link* via);
   void note_gone(const std::string& machine, const Link* via, Absence absence);
   void note_arrival(const std::string& machine);

@@ -13,11 +13,15 @@ constexpr unsigned scrub_ticks = 4;
 }  // namespace
 
 Supervisor::Supervisor(Machine& machine, Tree& tree)
-    : machine_(machine),
-      tree_(tree),
-      report_{.member = machine.self},
-      reporter_(machine.loop, [this] { send_report(); }) {
+    : machine_(machine), tree_(tree), report_{.member = machine.self}, reporter_(machine.loop, [this] {
+        send_report();
+      }) {
   for (const std::string& id : machine.checkpoints.jobs()) stakes_.insert(job_of(id));
+  tree.hear_asides([this](const Json& aside, const std::string& /*child*/) {
+    if (!aside.contains("dismissal")) return;
+    const Dismissal dismissal = aside["dismissal"];
+    JobGroups::hear_dismissal(machine_, tree_, find_groups(dismissal.job), dismissal);
+  });
   send_report();
 }
 
@@ -204,11 +208,13 @@ Activity Supervisor::activity() const {
   return activity;
 }
 
+JobGroups* Supervisor::find_groups(const std::string& id) const {
+  const auto job = jobs_.find(id);
+  return job != jobs_.end() ? job->second.groups.get() : nullptr;
+}
+
 void Supervisor::serve_dispatcher(const std::shared_ptr<Connection>& connection, const Json& request) {
-  const auto groups = [this, id = request.at("job").get<std::string>()] {
-    const auto job = jobs_.find(id);
-    return job != jobs_.end() ? job->second.groups.get() : nullptr;
-  };
+  const auto groups = [this, id = request.at("job").get<std::string>()] { return find_groups(id); };
   const auto admit = [&] {
     if (groups() == nullptr || !groups()->admit(connection, request)) return false;
     if (stakes_.insert(request.at("job").get<std::string>()).second) reporter_.request();

@@ -40,6 +40,7 @@ class Supervisor {
     std::unique_ptr<JobGroups> groups;
   };
 
+  [[nodiscard]] JobGroups* find_groups(const std::string& id) const;
   void follow(const std::string& id);
   void note_committed(const std::string& id, const Checkpoint& checkpoint);
   void retire(const std::string& id, const Checkpoint& restore);

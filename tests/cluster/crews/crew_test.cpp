@@ -121,6 +121,17 @@ TEST(CrewTree, MachinesGetPastManyDeafForemen) {
   for (unsigned tick = 0; tick < 2 * patience; ++tick) ASSERT_EQ(site.tick(), Names());
 }
 
+TEST(CrewTree, ASeatIsVacatedOnlyWhileItIsTheMachinesLatest) {
+  Site site(1, 3);
+  const Seat first = site.tree.seat_of("m1");
+  ASSERT_TRUE(site.tree.vacate("m1", first));
+  EXPECT_FALSE(site.tree.hear("m1", first.serial));
+  EXPECT_FALSE(site.tree.vacate("m1", first));
+  EXPECT_FALSE(site.tree.vacate("m3", first));
+  site.take_seats();
+  EXPECT_TRUE(site.tree.hear("m1", site.all_seats().at("m1").serial));
+}
+
 TEST(JobCrew, LetsGoOfLostMachinesAtOnceAndOfLeaversWhenTheirGroupsHaveMovedOrTimeIsUp) {
   for (std::uint32_t seed = 0; seed < 200; ++seed) {
     std::mt19937 dice(seed);
