@@ -64,6 +64,11 @@ class Cluster {
     plan->want(requests);
   }
 
+  void restart_trunk_without(const Bundle& bundle) {
+    saved_.insert(std::stoull(bundle.tasks.hash));
+    restart_trunk();
+  }
+
   // Returns how many seconds the job took.
   double run(const std::function<void()>& disturb = [] {}) {
     const Instant began = now;
@@ -315,6 +320,27 @@ TEST(GroupPlan, ANewPlanStartsNoGroupUntilAMachineThatItCannotHearHasStopped) {
     far.orders.clear();
     cluster.plan->lose("m3");
   });
+  EXPECT_EQ(cluster.doubled, 0);
+}
+
+TEST(GroupPlan, WhatIsLeftOfADroppedBatchStartsOnlyOnceThatHasStopped) {
+  Cluster cluster(1, 3, 100, 1s);
+  Machine& far = cluster.machines["m1"];
+  std::optional<Instant> cut;
+  cluster.run([&] {
+    for (const auto& [id, order] : far.orders) {
+      if (cut || order.token != far.report.share.token || order.bundles.size() < 2 || far.steps != 1)
+        continue;
+      cut = cluster.now;
+      far.is_cut_off = true;
+      far.speed = 0;
+      cluster.restart_trunk_without(order.bundles.front());
+    }
+    if (!cut || cluster.now != *cut + 10s) return;
+    far.orders.clear();
+    cluster.plan->lose("m1");
+  });
+  EXPECT_TRUE(cut.has_value());
   EXPECT_EQ(cluster.doubled, 0);
 }
 

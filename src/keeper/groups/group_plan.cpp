@@ -242,7 +242,10 @@ void GroupPlan::assign(Instant now) {
     if (!idle.empty() && may_start(group, now) && group.bound_for.empty())
       start(group, idle, width_of(group.order.bundles.front()), now);
   }
-  while (!queue_.empty() && !idle.empty()) {
+  // The queue may have the very tasks of a group that was dropped, even under another key.
+  std::erase_if(dropped_tokens_,
+                [this](const std::string& token) { return !reported_tokens_.contains(token); });
+  while (!queue_.empty() && !idle.empty() && dropped_tokens_.empty()) {
     const auto next = [this] { return wanted_.at(queue_.front()).second.bundle; };
     const std::size_t width = width_of(next());
     const auto is_busy = [this](const std::string& name) { return !hands_.at(name).runs.empty(); };
@@ -263,6 +266,7 @@ void GroupPlan::assign(Instant now) {
 void GroupPlan::drop(const std::string& id) {
   Group& group = groups_.at(id);
   if (group.stage == Stage::running) stop(group);
+  if (is_being_stopped(group)) dropped_tokens_.insert(group.order.token);
   if (count_wanted(group.order.bundles) != 0) {
     is_sorted_out_ = false;
     past_.groups.tasks_rerun += group.tasks();

@@ -258,6 +258,7 @@ class GroupPlan {
   StuckWatch stuck_;
   std::set<std::uint32_t> killing_kinds_;  // that any group has found
   std::set<std::string> reported_tokens_;  // of the attempts that machines say they have
+  std::set<std::string> dropped_tokens_;   // those of them whose groups are gone
   Tally past_;                             // of attempts that are over
   Work usual_;                             // of the groups that have finished
   bool cores_are_own_ = true;              // most machines give their groups most of the CPU
