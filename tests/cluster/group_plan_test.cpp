@@ -326,6 +326,7 @@ TEST(GroupPlan, ANewPlanStartsNoGroupUntilAMachineThatItCannotHearHasStopped) {
 TEST(GroupPlan, WhatIsLeftOfADroppedBatchStartsOnlyOnceThatHasStopped) {
   Cluster cluster(1, 3, 100, 1s);
   Machine& far = cluster.machines["m1"];
+  far.speed = 0.8;  // or it would be given the rest itself
   std::optional<Instant> cut;
   cluster.run([&] {
     for (const auto& [id, order] : far.orders) {
@@ -333,7 +334,7 @@ TEST(GroupPlan, WhatIsLeftOfADroppedBatchStartsOnlyOnceThatHasStopped) {
         continue;
       cut = cluster.now;
       far.is_cut_off = true;
-      far.speed = 0;
+      cluster.machines["idle"];
       cluster.restart_trunk_without(order.bundles.front());
     }
     if (!cut || cluster.now != *cut + 10s) return;
