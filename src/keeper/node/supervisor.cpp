@@ -13,9 +13,10 @@ constexpr unsigned scrub_ticks = 4;
 }  // namespace
 
 Supervisor::Supervisor(Machine& machine, Tree& tree)
-    : machine_(machine), tree_(tree), report_{.member = machine.self}, reporter_(machine.loop, [this] {
-        send_report();
-      }) {
+    : machine_(machine),
+      tree_(tree),
+      report_{.member = machine.self},
+      reporter_(machine.loop, [this] { send_report(); }) {
   for (const std::string& id : machine.checkpoints.jobs()) stakes_.insert(job_of(id));
   tree.hear_asides([this](const Json& aside, const std::string& /*child*/) {
     if (!aside.contains("dismissal")) return;
