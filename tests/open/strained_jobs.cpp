@@ -1,6 +1,7 @@
 // strained_jobs CASE FOLDER 1|0, where 0 leaves the bug's trigger out. They are sized for 64 MiB.
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <troth/troth.hpp>
@@ -83,11 +84,38 @@ future<long> many_promises(Folder folder, bool triggers) {
   return spawn<make_promises_and_wait>(folder, triggers ? 100'000 : 100);
 }
 
+long read_late(const troth::buffer<char>& block, long /*gate*/) { return block[0]; }
+
+// Each turn's arguments stay until its loop has ended. The turns go on until the gate opens.
+future<long> turn(Folder folder, long blocks, long /*earlier*/) {
+  if (std::filesystem::exists(folder + "/gate")) return troth::ready(0L);
+  troth::promise<long> ended;
+  std::vector<future<long>> read;
+  for (long index = 0; index < blocks; ++index) {
+    troth::buffer<char> block(512 << 10);
+    std::fill_n(block.mutable_data(), block.size(), 1);
+    read.push_back(
+        spawn<read_late>({.place = troth::on_machine(index)}, std::move(block), ended.get_future()));
+    if (index == blocks / 8) std::filesystem::create_directory(folder + "/reached");
+  }
+  ended.set_value(0);
+  return spawn<turn>(folder, blocks, spawn<count<long>>(read, 0));
+}
+future<long> keep_busy(Folder folder) {
+  usleep(10'000);
+  return std::filesystem::exists(folder + "/gate") ? troth::ready(0L) : spawn<keep_busy>(folder);
+}
+future<long> large_arguments(Folder folder, bool triggers) {
+  (void)spawn<keep_busy>(folder);
+  return spawn<turn>(folder, triggers ? 800 : 16, 0);
+}
+
 future<long> root(const std::vector<std::string>& words) {
   const std::map<std::string, future<long> (*)(Folder, bool)> cases{{"beside_a_poll", beside_a_poll},
                                                                     {"small_loop", small_loop},
                                                                     {"shared_buffers", shared_buffers},
-                                                                    {"many_promises", many_promises}};
+                                                                    {"many_promises", many_promises},
+                                                                    {"large_arguments", large_arguments}};
   return cases.at(words.at(0))(words.at(1), words.at(2) == "1");
 }
 

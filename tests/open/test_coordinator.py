@@ -34,6 +34,21 @@ class CoordinatorTest(IsolatedCase):
         self.troth("up")
         self.assertGreaterEqual(self.job(job)["network_bytes"], before, "its figures went back")
 
+    def test_what_a_job_has_spent_does_not_fall_when_its_coordinator_is_cut_off(self) -> None:
+        self.up_apart(3)
+        self.await_all_up()
+        program = (BIN.parent / "tests/strained_jobs", "large_arguments", self.scratch, 0)
+        job = self.troth("submit", "--machines", "3:3", "--", *program).strip()
+        eventually("it has spent some", lambda: self.job(job)["cpu_seconds"])
+        first = self.status()["coordinator"]
+        other = self.split([first])[0]
+        shown = [0.0]
+        while (status := self.seen_from(first))["coordinator"] == first and not status["problem"]:
+            shown.append(status["jobs"][0]["cpu_seconds"])
+        eventually("another leads", lambda: self.seen_from(other)["coordinator"] not in (None, first))
+        (after,) = eventually("it lists the job", lambda: self.seen_from(other)["jobs"])
+        self.assertGreaterEqual(after["cpu_seconds"], max(shown), "its figures went back")
+
     def test_a_link_that_turns_lossy_under_a_running_job_is_left_out(self) -> None:
         self.up_apart(4)
         job = self.submit_held(options=("--no-checkpoints",))

@@ -1,8 +1,9 @@
-"""An open bug of groups beside a trunk that is too busy to ask for them."""
+"""Open bugs of groups that a restored trunk has forgotten."""
 
 import os
 import signal
 
+from bugs import TRIGGER
 from harness import eventually
 from rounds.test_busy_trunks import BusyTrunkCase
 
@@ -23,3 +24,33 @@ class NeglectTest(BusyTrunkCase):
         self.assert_none_began_again(job)
         self.assertLess(self.repeats("other"), 100)
         self.assertEqual(self.wait(job)["groups"]["done"], 3)
+
+    def test_a_hold_saves_the_results_of_groups_that_ended_beside_a_busy_trunk(self) -> None:
+        job = self.make_busy("marked")
+        self.end("other")
+        eventually("they have ended", lambda: self.job(job)["groups"]["running"] == 0)
+        self.troth("hold", job)
+        self.troth("down")
+        self.troth("up")
+        self.troth("resume", job)
+        self.assert_none_began_again(job)
+
+    def hold_once_the_first_has_ended(self, shape: str) -> None:
+        job = self.begin_groups(shape)
+        if TRIGGER:
+            self.end("trunk", "first")
+            self.await_steps(8, "trunk")
+        self.await_more(100, "other")
+        self.troth("hold", job)
+        self.troth("resume", job)
+        self.await_more(100, "other1")
+        self.assert_none_began_again(job)
+
+    def test_a_running_group_outlasts_a_restore_after_its_reader_has_become_ready(self) -> None:
+        self.hold_once_the_first_has_ended("tied")
+
+    def test_a_running_group_outlasts_a_restore_after_the_trunk_has_let_go_of_its_future(self) -> None:
+        self.hold_once_the_first_has_ended("unread")
+
+    def test_a_running_group_outlasts_a_restore_if_its_arguments_share_another_machines_buffer(self) -> None:
+        self.assert_none_began_again(self.begin_groups("remote" if TRIGGER else "marked"))

@@ -41,3 +41,13 @@ class StrainTest(BugTest):
         job = self.reach_gate("many_promises")
         before = self.job(job)["checkpoints"]
         self.assertTrue(within(6, lambda: self.job(job)["checkpoints"] > before + 2), "checkpoints have stopped")
+
+    def test_a_drain_saves_a_job_that_evicts_while_one_task_spawns_many(self) -> None:
+        self.troth("up", "--machines", 3, "--nodes", 1, "--workers", 3, "--memory", "24M", "--grace", 10)
+        self.troth("ready", "--machines", 3)
+        job = self.launch("strained_jobs", "large_arguments", self.scratch, int(TRIGGER))
+        keeper = self.machine("m2")["keeper_pid"]
+        eventually("it spawns", (self.scratch / "reached").exists)
+        os.kill(keeper, signal.SIGTERM)
+        why = eventually("it gives way", lambda: self.job(job)["history"][0]["ended_because"])
+        self.assertNotIn("could not be saved", why)
