@@ -26,6 +26,11 @@ double weighted_norm(View<const T> column, const Weight& weight) {
   return static_cast<double>(std::sqrt(sum));
 }
 
+template <class T>
+double larger_part(T entry) {
+  return std::max(std::abs(std::real(entry)), std::abs(std::imag(entry)));
+}
+
 inline constexpr auto unweighted = [](std::uint32_t /*row*/) { return 1.0; };
 
 // One panel's part of worst_ratio(): each column's norm in `top`, and below it that in `bottom`.

@@ -11,11 +11,6 @@
 
 namespace hmatrix::detail {
 
-template <class T>
-double larger_part(T entry) {
-  return std::max(std::abs(std::real(entry)), std::abs(std::imag(entry)));
-}
-
 template <Operator Op>
 class PairedScales {
  public:

@@ -6,11 +6,13 @@
 // 2. The inverse is blind in no direction. So some probes go through the same steps: random guesses at the
 //    solution of A z = 0. Each has a part of about 1 along any direction, so what remains of them bounds what
 //    can remain of any error.
+// 3. The correction has lost no faint row to rounding; see row_check.hpp.
 #pragma once
 
 #include <numbers>
 
 #include "hmatrix/solver/exact_residual.hpp"
+#include "hmatrix/solver/row_check.hpp"
 
 namespace hmatrix {
 
@@ -67,6 +69,7 @@ class Refinement {
     double tolerance;
     Precision precision;  // Of the inverse.
     Vectors<T> x{};       // The probes are its last columns.
+    std::vector<troth::future<std::vector<double>>> row_norms{};
     Quality quality{};
     double last_correction = unknown;
     double last_probe = unknown;
@@ -86,21 +89,33 @@ class Refinement {
     return troth::spawn<find_correction>(work, matrix.hints.first_machines > 1 ? x.front() : x.back());
   }
 
-  static troth::future<Refined<T>> find_correction(const Work& work, const Matrix<T>& /*awaited*/) {
+  static troth::future<Refined<T>> find_correction(Work work, const Matrix<T>& /*awaited*/) {
     const Hierarchy<Op>& matrix = work.matrix;
     const Vectors<T> b = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
       return troth::spawn<with_zeros>(hints, work.b[panel]);
     });
     // A matrix that floats can invert is too well conditioned for the rounding of doubles to matter, unless
     // its columns differ greatly in scale. That makes the probes grow.
-    const Index plain_columns =
-        work.precision == Precision::single && !work.has_grown ? std::numeric_limits<Index>::max() : probes;
-    const Vectors<T> residual = ExactResidual<Op>::in_full(matrix, work.x, b, plain_columns);
-    return troth::spawn<correct>(work,
+    const bool is_plain = work.precision == Precision::single && !work.has_grown;
+    const Vectors<T> sums =
+        ExactResidual<Op>::in_full(matrix, work.x, b, is_plain ? std::numeric_limits<Index>::max() : probes);
+    const Vectors<T> residual = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return is_plain ? troth::spawn<with_rough_probes>(hints, matrix.rows_of(panel).begin, sums[panel])
+                      : sums[panel];
+    });
+    if (work.row_norms.empty()) {
+      work.row_norms = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+        return troth::spawn<RowCheck::norms_of_rows<T>>(hints, residual[panel], probes);
+      });
+    }
+    const auto checks = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
+      return troth::spawn<RowCheck::of_panel<T>>(hints, work.row_norms[panel], residual[panel]);
+    });
+    return troth::spawn<correct>(work, troth::spawn<RowCheck::join>(checks),
                                  troth::spawn<Inverse::solve>(work.inverse, residual, correction_tolerance));
   }
 
-  static troth::future<Refined<T>> correct(Work work, const Vectors<T>& correction) {
+  static troth::future<Refined<T>> correct(Work work, const RowCheck& rows, const Vectors<T>& correction) {
     if (correction.empty()) return troth::ready(Refined<T>{});
     const Hierarchy<Op>& matrix = work.matrix;
     Vectors<T>& x = work.x;
@@ -109,10 +124,10 @@ class Refinement {
       return troth::spawn<weigh>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, correction[panel],
                                  x[panel]);
     });
-    return troth::spawn<judge>(work, troth::spawn<join_norms>(sizes));
+    return troth::spawn<judge>(work, rows, troth::spawn<join_norms>(sizes));
   }
 
-  static troth::future<Refined<T>> judge(Work work, const Matrix<double>& sizes) {
+  static troth::future<Refined<T>> judge(Work work, const RowCheck& rows, const Matrix<double>& sizes) {
     const Index loads = sizes.columns - probes;
     const double correction = largest_ratio(sizes.view().column_range(0, loads));
     double probe = 0;
@@ -137,6 +152,7 @@ class Refinement {
       const double rounding = growth * std::numeric_limits<double>::epsilon();
       quality.error = worse(quality.error, std::min(probe, growth * correction) + rounding);
     }
+    if (rows.refutes(sizes.view().column_range(0, loads))) quality.error = unknown;
     if (quality.error <= work.tolerance) return finish(work);
 
     const bool converging =
@@ -181,11 +197,27 @@ class Refinement {
     for (std::uint32_t i = 0; i < x.rows; ++i) {
       const double weight = op.weight(first + i);
       for (Index j = 0; j < probes && weight != 0; ++j) {
-        const auto bits = static_cast<std::int64_t>(scramble((first + i) * probes + j + 1));
-        out(i, j) = static_cast<double>(bits) * 0x1p-63 * std::numbers::sqrt3 / weight;
+        out(i, j) = uniform((first + i) * probes + j + 1) * std::numbers::sqrt3 / weight;
       }
     }
     return result;
+  }
+
+  // Blocks on the diagonal are in doubles, so an inverse may be far better than floats. The probes must grow
+  // as if it were not.
+  static Matrix<T> with_rough_probes(std::uint32_t first, const Matrix<T>& residual) {
+    auto result = Matrix<T>::copy_of(residual.view());
+    const View<T> out = result.edit().column_range(residual.columns - probes, probes);
+    for (Index j = 0; j < probes; ++j) {
+      for (std::uint32_t i = 0; i < out.rows; ++i)
+        out(i, j) *= 1 + uniform(~static_cast<std::uint64_t>((first + i) * probes + j)) * 0x1p-24;
+    }
+    return result;
+  }
+
+  // Between -1 and 1.
+  static double uniform(std::uint64_t seed) {
+    return static_cast<double>(static_cast<std::int64_t>(scramble(seed))) * 0x1p-63;
   }
 
   static Matrix<T> without_probes(const Matrix<T>& x) {

@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import unittest
 from collections.abc import Callable
+from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
@@ -164,6 +165,27 @@ class Small(TableCase):
                     done = self.run_program(points, matrix.T if skewed_adjoint else matrix, rows * load, 1e-4, 64, 256,
                                             *["adjoint"] * skewed_adjoint)
                     self.assert_solved(done, np.linalg.solve(even, load) / columns, 1e-4)
+
+    def assert_three_are_solved(self, matrix: list[list[float]], load: list[float], *words: str) -> None:
+        rows = [[Fraction(value) for value in (*row, last)] for row, last in zip(matrix, load)]
+        for k in range(3):
+            pivot = [value / rows[k][k] for value in rows[k]]
+            rows = [pivot if i == k else [v - row[k] * w for v, w in zip(row, pivot)] for i, row in enumerate(rows)]
+        table = np.array(matrix).T if "adjoint" in words else np.array(matrix)
+        done = self.run_program(np.arange(3.0)[:, None] * [1, 0, 0], table, np.array(load), 1e-4, 64, 256, *words)
+        self.assert_solved(done, np.array([float(row[3]) for row in rows]), 1e-4)
+
+    def test_a_faint_row_is_not_lost_in_the_rounding_of_a_huge_one(self) -> None:
+        self.assert_three_are_solved([[1, 1e-9, 8e-48], [700, 2e12, 2e-26], [4e12, 2e21, 4e59]],
+                                     [1, 1e12, -7e58], "adjoint")
+        self.assert_three_are_solved([[0.9, 8e-10, 2e-47], [1e3, 1e12, 1e-26], [2e12, 2e21, 3e59]],
+                                     [-1, 2e12, -4e58], "adjoint")
+
+    def test_a_faint_column_is_noticed_by_factors_that_are_better_than_floats(self) -> None:
+        self.assert_three_are_solved([[6.100765685473583e66, 4440724494672412.0, 4.759379198344434e52],
+                                      [2.3286299783594286e98, 1.1607225394224038e83, 4.713023128126337e92],
+                                      [1.2622941468792647e70, 9.554501597862847e33, 5.32172646693105e90]],
+                                     [-7.720039888219258e66, -2.9466981779672295e98, 2.1992555806407223e89])
 
     def test_an_unknown_that_the_loads_last_digit_decides_is_refused(self) -> None:
         points = square(np.random.default_rng(1), 600)
