@@ -10,6 +10,10 @@
 
 **Wrong guess.** That any letter that opens a clause is an axis. That takes in `Grid 7, X pixel size (10 m)`, since the reader knows few English words.
 
+**Later.** A model testing that fix found `Die Z-Achse zeigt nach unten (EPSG:25832)` and ten more still ignored, since a value in the clause voided it. Now nothing voids a listed phrase for down, north or east.
+It also found that the fix refused titles which 0.3.0 read. `X方向格子数 2048` and `Axe X pas de grille (10 m)` are read again.
+
 **Still open.** Those words are a list. Without one of them the guards hold, so `Z lefelé mutat, 2021` passes for a title.
+`x-Achse Anzahl Punkte 2000` and `Dypvik harbour WGS84 UTM zone 33` are asked about needlessly. They have the form of statements that would otherwise be ignored.
 
 **Test.** `statements_test.cpp`, with the new lines in `remarks/`.

@@ -125,9 +125,10 @@ std::string with_letters_apart(std::string_view text) {
 bool is_a_statement(std::span<const Token> clause) {
   const auto end = std::ranges::find_if(
       clause, [](const Token& token) { return is_a_value(token) || names_a_system(token); });
-  static const std::regex year("(19|20)[0-9][0-9]");
-  const bool ends_in_a_number =
-      end != clause.end() && end->is_number() && !end->follows("(") && !std::regex_match(end->word, year);
+  static const std::regex year("(19[0-9]|20[0-3])[0-9]");
+  const bool has_a_unit = clause.end() - end > 1 && kind_of(end[1].word) == Word::unit;
+  const bool ends_in_a_number = end != clause.end() && end->is_number() &&
+                                (has_a_unit || !end->follows("(")) && !std::regex_match(end->word, year);
   if (ends_in_a_number || std::ranges::any_of(clause, [](const Token& token) {
         return is_a_value(token) && token.follows(":=");
       }))
@@ -143,6 +144,18 @@ bool is_a_statement(std::span<const Token> clause) {
   // One word may only lead to the unit, as in "expresado en metros".
   const bool is_whole = end == clause.end() || end->follows("(");
   return words >= (is_whole && end - clause.begin() >= 2 ? 1 : 2);
+}
+
+// Whether it says that z points down, x north or y east, which no value beside it can undo.
+bool turns_the_axis(const std::string& axis, std::span<const Token> clause) {
+  static const std::regex down(
+      "hacia abajo|para baixo|nach unten|vers le bas |verso il "
+      "basso|abwärts|alaspäin|nedåt|omlaag|вниз|向下|下向");
+  static const std::regex north("hacia el norte|nach norden|vers le nord|verso nord|naar het noorden");
+  static const std::regex east("hacia el este|nach osten|verso est |naar het oosten");
+  std::string words;
+  for (const Token& token : clause) words += token.word + " ";
+  return std::regex_search(words, axis == "z" ? down : axis == "x" ? north : east);
 }
 
 // A letter is surely an axis if it is called one, or opens a clause that has a direction. Then it counts in
@@ -176,7 +189,10 @@ std::string sure_axes_spoken_of(std::string_view text) {
                            !has_any(clause, " hacia apunta norte sur este oeste ");
     const bool is_subject =
         (at == 0 || (letter.has_capital() && letter.follows(",;:("))) && has_any(clause, directions);
-    if ((name_follows || (name_leads && !means_and) || is_subject) && is_a_statement(clause))
+    const bool is_named = name_follows || (name_leads && !means_and);
+    const bool opens_a_clause = (at == 0 || letter.follows(",;:(.")) && next.gap != "-";
+    if (((is_named || is_subject) && is_a_statement(clause)) ||
+        ((is_named || opens_a_clause) && turns_the_axis(letter.word, clause)))
       axes += letter.word;
   }
   return axes;
