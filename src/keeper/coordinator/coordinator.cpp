@@ -430,17 +430,32 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     if (entry.state != "unlisted" && find_job(entry.id, entry.life) != nullptr)
       others.emplace(entry.life, entry.name);
   }
+  const std::vector<SetAside> unseen = repairer_.unseen_results();
+  for (const SetAside& entry : unseen) others.emplace(entry.life, entry.name);
+  const auto refuses_for_other = [&](const std::string& text, const std::string& life) {
+    const auto other = others.find(life);
+    if (other == others.end()) return false;
+    reply_if_current(
+        refusal(fmt::format("job {} has a result that is set aside; delete {} first", text, other->second)),
+        reply);
+    return true;
+  };
   Json lives = Json::array();
   std::map<std::uint64_t, const Job*> chosen;
   const Json receipts = request.value("receipts", Json::object());
   for (const std::string& text : request.value("jobs", Names())) {
     const JobName name(text);
-    if (const std::optional<SetAside> entry = find_set_aside(name)) {
+    std::optional<SetAside> entry = find_set_aside(name);
+    if (const auto away = std::ranges::find(unseen, text, &SetAside::name); !entry && away != unseen.end())
+      entry = *away;
+    if (entry) {
       if (entry->state == "unlisted") return reply_if_current(refusal(lack_of_result(*entry)), reply);
       if (!entry->is_life_sure && entry->is_being_read)
         return reply({{"again", entry->name + " is being read"}});
       const bool is_whole = entry->is_life_sure && JobName(entry->name).key == entry->life &&
-                            find_job(name.id, entry->life) == nullptr;
+                            find_job(name.id, entry->life) == nullptr &&
+                            (entry->result_blob.hash.empty() || !others.contains(entry->life));
+      if (is_whole && refuses_for_other(text, entry->life)) return;
       lives.push_back({{"job", entry->name},
                        {"life", is_whole ? entry->life : ""},
                        {"result", entry->result_blob.hash},
@@ -456,11 +471,7 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
     if (!job->ended()) return reply_if_current(unended(text), reply);
     if (const std::string objection = objection_to_deleting(name.id); !objection.empty())
       return reply_if_current(refusal(objection), reply);
-    if (const auto other = others.find(job->record().life); other != others.end()) {
-      return reply_if_current(
-          refusal(fmt::format("job {} has a result that is set aside; delete {} first", text, other->second)),
-          reply);
-    }
+    if (refuses_for_other(text, job->record().life)) return;
     chosen[job->record().sequence] = job;
   }
   for (const auto& [id, job] : jobs_) {

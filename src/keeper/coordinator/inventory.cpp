@@ -74,13 +74,20 @@ void Inventory::save(const std::string& key, const Lot& lot, const Holdings& hol
                 [] {});
 }
 
+Holdings Inventory::unseen(const Lot& lot) const {
+  Holdings holdings;
+  const Entry& entry = entries_.at(lot);
+  for (const auto& [key, page] : entry.pages) {
+    for (const auto& [item, holders] : page) {
+      if (!entry.seen.contains(item)) holdings[item].insert(holders.begin(), holders.end());
+    }
+  }
+  return holdings;
+}
+
 void Inventory::list_needs(Account& account) const {
   for (const auto& [lot, entry] : entries_) {
-    for (const auto& [key, page] : entry.pages) {
-      for (const auto& [item, holders] : page) {
-        if (!entry.seen.contains(item)) account.enter(lot.need_of(holders));
-      }
-    }
+    for (const auto& [item, holders] : unseen(lot)) account.enter(lot.need_of(holders));
   }
 }
 

@@ -56,7 +56,9 @@ class Inventory {
   // `seen` is all that machines have shown of it to this coordinator. `sought` are items that are known to
   // exist and are not seen, with the machines that may have them.
   void update(const Lot& lot, Holdings seen, const Doubt& may_have, Holdings sought = {});
-  // Enters what has not been seen, and so is in no other row.
+  // The items that only an earlier coordinator has been shown, or that are sought.
+  [[nodiscard]] Holdings unseen(const Lot& lot) const;  // requires: it is among lots()
+  // Enters those, which are in no other row.
   void list_needs(Account& account) const;
 
  private:

@@ -356,6 +356,17 @@ std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
   return group_strays(found);
 }
 
+std::vector<SetAside> Repairer::unseen_results() {
+  take_inventory();
+  std::vector<SetAside> entries;
+  for (const Lot& lot : inventory_.lots(false)) {
+    if (!lot.is_result) continue;
+    for (const auto& [hash, holders] : inventory_.unseen(lot))
+      entries.push_back({name_result(lot.job, "", hash), lot.job, lot.life, "done", {hash}, {}, lot.token});
+  }
+  return entries;
+}
+
 Names Repairer::unheard_in(const Account& account) const {
   Names unheard;
   std::ranges::copy_if(account.machines(), std::back_inserter(unheard), [this](const std::string& name) {

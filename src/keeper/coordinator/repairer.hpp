@@ -46,6 +46,8 @@ class Repairer {
   [[nodiscard]] Sighting sight_result(const std::string& life, const std::string& hash) const;
   // As machines last answered, for that id or with "" for all.
   [[nodiscard]] std::vector<SetAside> set_aside(const std::string& id) const;
+  // The results that only the inventory has, since their holders are away. Each is named by its hash.
+  [[nodiscard]] std::vector<SetAside> unseen_results();
   // Whether every machine that is up has said what it keeps.
   [[nodiscard]] bool has_heard_all() const;
   // Asks those that have not, and returns whether their answers are still worth waiting for.

@@ -37,3 +37,4 @@ troth_cluster_test(account_stopped_pasts -m unittest -v test_stopped_pasts.Stopp
 troth_cluster_test(account_upkeep test_table.py UpkeepTest DomainTest)
 troth_cluster_test(account_last_letters test_last_letters.py)
 troth_cluster_test(account_old_records -m unittest -v test_old_records.OldRecordTest)
+troth_cluster_test(account_deletions test_deletions.py)

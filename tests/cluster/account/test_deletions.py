@@ -1,0 +1,85 @@
+"""A deletion takes no result but the one that it names."""
+
+import pathlib
+import unittest
+
+from account.test_pasts import PastCase
+from harness import eventually
+from isolation import isolate
+from mail.test_mail import PEN_PAL
+
+
+class AwayTest(PastCase):
+    """The one holder of a set-aside result has been down since the coordinator began."""
+
+    def finish_and_go_back(self, is_listed: bool) -> str:
+        """Returns ID@LIFE. The catalog has that job as cancelled if it `is_listed`, and otherwise lacks it."""
+        self.up(4)
+        self.voters = self.settle()["catalog"]["holders"]
+        (self.away,) = set(self.names()) - set(self.voters)
+        catalogs = [f"{name}/catalog" for name in self.names()]
+        submission = ("submit", "--id", "a", "--", PEN_PAL, "echo")
+        if is_listed:
+            self.troth(*submission)
+            self.troth("hold", "a")
+        self.back_up(*catalogs)
+        self.troth("up")
+        self.troth(*(("resume", "a") if is_listed else submission))
+        self.converse(b"")
+        done = self.wait("a")
+        self.digest = done["result_blob"]["hash"]
+        self.restore(*catalogs)
+        contents = self.results()[0].read_bytes()
+        if is_listed:
+            for file in self.results():
+                file.unlink()
+            self.troth("up")
+            self.attempt("cancel", "--dir", self.dir, "a")
+            self.troth("down")
+        self.leave_only_one_copy(contents)
+        return f"a@{done['life']}"
+
+    def results(self) -> list[pathlib.Path]:
+        return [file for file in self.kept("a") if file.suffix == f".{self.digest}"]
+
+    def leave_only_one_copy(self, contents: bytes) -> None:
+        (folder := self.folder(self.away) / "kept/node0").mkdir(parents=True, exist_ok=True)
+        (folder / f"a.{self.digest}").write_bytes(contents)
+        self.troth("up")
+        eventually("it has two copies", lambda: len(self.await_entry()["copies"]) > 1 and len(self.results()) > 1)
+        self.await_a_release()
+        self.troth("down")
+        for file in self.results():
+            if file.parent != folder:
+                file.unlink()
+        self.start_keepers(*self.voters)
+        eventually("the machine is down", lambda: self.machine(self.away)["state"] == "down")
+
+    def assert_it_stays(self) -> None:
+        self.troth("up")
+        self.await_a_release()
+        self.assertEqual(self.troth("result", f"a@{self.digest}", "--out", self.out), "0\n")
+
+    def test_its_job_is_not_deleted(self) -> None:
+        self.finish_and_go_back(is_listed=True)
+        self.troth("delete", "--all")
+        self.assert_refused(f"delete a@{self.digest} first", "delete", "--dir", self.dir, "a")
+        self.assert_it_stays()
+
+    def test_nor_is_the_rest_of_a_job_that_the_catalog_lacks(self) -> None:
+        name = self.finish_and_go_back(is_listed=False)
+        self.assertEqual(self.await_set_aside(name)[0]["state"], "unfinished")
+        self.assert_refused(f"delete a@{self.digest} first", "delete", "--dir", self.dir, name)
+        self.assert_it_stays()
+
+    def test_it_can_be_deleted_by_its_name(self) -> None:
+        self.finish_and_go_back(is_listed=True)
+        self.troth("delete", f"a@{self.digest}")
+        self.troth("delete", "a")
+        self.troth("up")
+        eventually("all has gone", lambda: not self.kept("a"))
+
+
+if __name__ == "__main__":
+    isolate()
+    unittest.main(verbosity=2)
