@@ -86,6 +86,22 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, c
   }
 }
 
+Blob repack_result(const fs::path& head, const Sink& sink) {
+  Checksum checksum;
+  bool is_padded = false;
+  read_chunks(head, [&](std::string_view bytes) {
+    checksum.add(bytes);
+    if (const std::size_t end = is_padded ? std::string_view::npos : bytes.find('\n');
+        end != std::string_view::npos) {
+      sink(std::string(bytes.substr(0, end)) + ' ');
+      bytes.remove_prefix(end);
+      is_padded = true;
+    }
+    sink(bytes);
+  });
+  return checksum.blob();
+}
+
 void Staging::release(const fs::path& draft) const {
   if (std::error_code no_modes; mode) fs::permissions(draft, *mode, no_modes);
   require_leave();

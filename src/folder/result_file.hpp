@@ -47,6 +47,8 @@ TROTH_JSON(ResultMail, emitted, sent)
 // `done` is the node's message, whose files are in `folder`. Throws if one is not as the message says.
 void pack_result(const Order& order, const Json& done, const fs::path& folder, const ResultMail& mail,
                  const Sink& sink);
+// The same result under another hash: its first line ends in one more space. Returns what it has read.
+[[nodiscard]] Blob repack_result(const fs::path& head, const Sink& sink);
 
 struct Unpacked {
   std::string text;

@@ -14,6 +14,7 @@
 #include "control/job_environment.hpp"
 #include "control/policy.hpp"
 #include "control/process.hpp"
+#include "folder/leftovers.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/membership/probe.hpp"
 #include "keeper/node/packed_layout.hpp"
@@ -92,6 +93,22 @@ Verdict verdict_on_child(const Json& message) {
   return {Trouble::exited,
           fmt::format("a task's child process was killed by SIG{}", signal_name(message.at("signal"))),
           ChildDeaths::subject(message.at("kind"), message.at("task"))};
+}
+
+// A catalog has a deleted hash for good. If it went back again, it would release a later result with that
+// one.
+Blob outlive_deletions(Machine& machine, Blob result) {
+  Names deleted;
+  run_logged([&] { deleted = read_deletions(machine.dir() / deletions_file).old_results; });
+  while (std::ranges::count(deleted, result.hash) > 0) {
+    const std::optional<fs::path> head = machine.blobs.find(result);
+    const Blob other = machine.blobs.add([&](const Sink& sink) {
+      if (!head || repack_result(*head, sink).hash != result.hash)
+        throw std::runtime_error("it changed on the disk after it was written");
+    });
+    machine.blobs.drop_cached(std::exchange(result, other));
+  }
+  return result;
 }
 
 }  // namespace
@@ -450,7 +467,7 @@ void Attempt::on_done(const Json& message) {
         order.has_mail || message.value("may_have_emitted", false) ? carrier.list_all() : ResultMail();
     const Blob result =
         machine.blobs.add([&](const Sink& sink) { pack_result(order, message, folder, mail, sink); });
-    return std::pair(result, figures);
+    return std::pair(outlive_deletions(machine, result), figures);
   };
   const auto offer = [this](const std::pair<Blob, Json>& packed) {
     std::tie(share_.result, share_.figures) = packed;
