@@ -723,6 +723,7 @@ std::string Coordinator::catalog_problem() const {
 Json Coordinator::summary_of(const Job& job) const {
   Json summary = job.summary();
   queue_.explain(job, summary);
+  if (repairer_.is_of_past(summary.value("discarded_result", ""))) summary.erase("discarded_result");
   if (!job.accepted())
     summary.update(
         {{"state", "submitting"}, {"copying", job.is_copying_inputs()}, {"deletions", deleted_.count}});

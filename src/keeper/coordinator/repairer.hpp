@@ -58,6 +58,8 @@ class Repairer {
   [[nodiscard]] bool is_telling_fates();
   // The same, if the job had a result before the catalog went back.
   [[nodiscard]] bool is_telling_fate_of(const Job& job);
+  // Whether a machine has shown that result as one with which its job was done before then.
+  [[nodiscard]] bool is_of_past(const std::string& hash) const { return pasts_.contains(hash); }
   // Enters what is set aside, and what machines may have that have not answered.
   void list_needs(Account& account);
   // See list_missed_jobs().

@@ -1,11 +1,12 @@
 """A deletion takes no result but the one that it names."""
 
 import pathlib
+import shutil
 import unittest
 
 from account.test_pasts import PastCase
 from harness import eventually
-from isolation import isolate
+from isolation import isolate, shell
 from mail.test_mail import PEN_PAL
 
 
@@ -13,7 +14,7 @@ class AwayTest(PastCase):
     """The one holder of a set-aside result has been down since the coordinator began."""
 
     def finish_and_go_back(self, is_listed: bool) -> str:
-        """Returns ID@LIFE. The catalog has that job as cancelled if it `is_listed`, and otherwise lacks it."""
+        """Returns ID@LIFE. The catalog has that job as ended if it `is_listed`, and otherwise lacks it."""
         self.up(4)
         self.voters = self.settle()["catalog"]["holders"]
         (self.away,) = set(self.names()) - set(self.voters)
@@ -78,6 +79,52 @@ class AwayTest(PastCase):
         self.troth("delete", "a")
         self.troth("up")
         eventually("all has gone", lambda: not self.kept("a"))
+
+
+class RemadeTest(PastCase):
+    def test_a_deletion_does_not_take_a_later_result_with_the_same_contents(self) -> None:
+        _, name = self.set_result_aside()
+        for _ in range(2):
+            self.troth("delete", name)
+            eventually("it has gone", lambda: self.await_entry()["state"] == "unlisted")
+            shutil.rmtree(self.scratch / "backup")
+            self.back_up("m0", "m1", "m2")
+            self.troth("up")
+            self.troth("resume", "a")
+            self.converse(b"monday", b"")
+            name = f"a@{self.wait('a')['result_blob']['hash']}"
+            self.copy_backup_over()
+            self.await_a_release()
+            self.await_set_aside(name)
+            self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
+            self.troth("down")
+            self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
+            self.troth("up")
+
+
+class CancelTest(PastCase):
+    def test_cancelling_a_job_that_has_made_its_result_again_deletes_none(self) -> None:
+        self.up(3)
+        (shared := self.scratch / "shared").mkdir()
+        self.troth("submit", "--id", "a", "--out", shared, "--", PEN_PAL, "echo")
+        self.troth("hold", "a")
+        self.back_up("m0", "m1", "m2")
+        self.troth("up")
+        self.troth("resume", "a")
+        self.converse(b"monday", b"")
+        name = f"a@{self.wait('a')['result_blob']['hash']}"
+        self.copy_backup_over()
+        self.await_set_aside(name)
+        shell(f"mount -t tmpfs -o mode=700,size=4k full {shared}")
+        self.addCleanup(shell, f"umount --lazy {shared}")
+        (shared / "other").write_bytes(bytes(4096))
+        self.troth("resume", "a")
+        self.converse(b"monday", b"")
+        eventually("it waits for room", lambda: "No space" in self.job("a")["waiting"])
+        self.troth("cancel", "a")
+        self.troth("down")
+        self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
+        self.assertEqual(self.attempt("result", "--dir", self.dir, "a", "--out", self.out)[:2], (1, ""))
 
 
 if __name__ == "__main__":
