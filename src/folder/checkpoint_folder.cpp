@@ -2,6 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
 
 #include "catalog/reserve.hpp"
 #include "control/loop.hpp"
@@ -28,11 +32,25 @@ void copy_synced(const fs::path& from, const fs::path& to) {
   sync_name(to);
 }
 
+// If the new folder lies in the old, other keepers' may too.
+std::vector<fs::path> jobs_to_move(const fs::path& from, const fs::path& to) {
+  std::vector<fs::path> jobs = read_folder(from);
+  if (lies_in_or_is(to, from))
+    std::erase_if(jobs,
+                  [&](const fs::path& job) { return lies_in_or_is(to, job) || !fs::exists(job / "parts"); });
+  return jobs;
+}
+
+bool is_own(const fs::path& path) {
+  struct stat state {};
+  return ::lstat(path.c_str(), &state) == 0 && state.st_uid == ::geteuid();
+}
+
 // Returns false if there is no room for all, and then deletes none of them.
 bool move_jobs(const fs::path& from, const fs::path& to) {
   std::vector<fs::path> copied;
   std::vector<fs::path> made;
-  for (const fs::path& job : read_folder(from)) {
+  for (const fs::path& job : jobs_to_move(from, to)) {
     const fs::path target = to / job.filename();
     if (::rename(job.c_str(), target.c_str()) == 0) {
       sync_name(target);
@@ -49,7 +67,7 @@ bool move_jobs(const fs::path& from, const fs::path& to) {
     return false;
   }
   for (const fs::path& job : copied) discard(job);
-  if (!fs::is_symlink(from)) fs::remove(from);
+  if (!fs::is_symlink(from) && !lies_in_or_is(to, from)) fs::remove(from);
   return true;
 }
 
@@ -79,11 +97,19 @@ CheckpointFolder::CheckpointFolder(const fs::path& dir, const Config& config,
 void CheckpointFolder::bring_along() const {
   for (const fs::path& folder : earlier_) {
     bool has_room = true;
-    run_logged([&] {
-      if (!fs::exists(folder) || lies_in_or_is(path_, folder)) return;
+    try {
+      if (!fs::exists(folder) || fs::equivalent(path_, folder)) continue;
       security::require_guarded(folder);
       has_room = move_jobs(folder, path_);
-    });
+    } catch (const std::exception& error) {
+      // A broken disk must not keep this keeper from starting, and nor must an account that took the name.
+      const bool is_unguarded = dynamic_cast<const std::system_error*>(&error) == nullptr;
+      if (is_unguarded && is_own(folder) && !list_folder(folder).empty()) {
+        throw std::runtime_error(fmt::format("cannot trust the checkpoints in {}: {}, or delete them",
+                                             folder.string(), error.what()));
+      }
+      log_line(fmt::format("going on without any checkpoints in {}: {}", folder.string(), error.what()));
+    }
     if (has_room) continue;
     throw std::runtime_error(fmt::format(
         "{} has no room for the checkpoints in {}; give a larger --checkpoint-dir, or delete them",

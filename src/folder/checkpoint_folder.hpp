@@ -13,9 +13,9 @@ class CheckpointFolder {
   CheckpointFolder(const fs::path& dir, const Config& config, const security::Credentials& credentials);
 
   [[nodiscard]] const fs::path& path() const { return path_; }
-  // Moves the checkpoints here, and may be repeated after a crash. Throws if they do not fit. Any other
-  // failure is only logged, since the old disk may be broken. Requires: no other keeper of this name and
-  // cluster runs.
+  // Moves the checkpoints here, and may be repeated after a crash. Throws if they do not fit, or if
+  // another account could have changed them. Any other failure is only logged, since the old disk may be
+  // broken. Requires: no other keeper of this name and cluster runs.
   void bring_along() const;
 
  private:

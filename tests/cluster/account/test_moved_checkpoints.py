@@ -39,6 +39,29 @@ class MovedCheckpointTest(ChainCase):
         self.troth("resume", "a")
         self.assert_none_began_again("a")
 
+    def test_they_go_to_one_inside_a_keepers_own_folder(self) -> None:
+        self.stop_with_saved_work()
+        for folder in (self.folder("m0") / "checkpoints", self.scratch / "saved"):
+            self.troth("up", "--checkpoint-dir", folder)
+            self.troth("down")
+            self.assertEqual(len(list(folder.glob("*/a/parts"))), 2)
+            self.assertEqual(self.on_disks("checkpoints/a"), {})
+        self.troth("up")
+        self.troth("resume", "a")
+        self.assert_none_began_again("a")
+
+    def test_a_folder_that_has_been_opened_to_all_is_not_left_in_silence(self) -> None:
+        self.stop_with_saved_work("--checkpoint-dir", old := self.scratch / "old")
+        for folder in old.iterdir():
+            folder.chmod(0o777)
+        self.assert_refused("chmod o-w", "up", "--dir", self.dir, "--checkpoint-dir", self.scratch / "new")
+        self.attempt("down", "--dir", self.dir)
+        for folder in old.iterdir():
+            folder.chmod(0o700)
+        self.troth("up", "--checkpoint-dir", self.scratch / "new")
+        self.troth("resume", "a")
+        self.assert_none_began_again("a")
+
 
 if __name__ == "__main__":
     isolate()
