@@ -260,7 +260,10 @@ class AttemptRun {
     if (process != nullptr && process->has_stuck_thread && !std::exchange(has_stuck_task_, true))
       timeline_.at(timeline_.now() + settings_.patience_with_tasks, [this] { job_.keeper.stuck(); });
     // Faults are timed in steps, and spinning should not use those up.
-    if (timeline_.was_idle_step()) return;
+    if (timeline_.was_idle_step()) {
+      ++job_.probes[Probe::idle_steps];
+      return;
+    }
     if (process != nullptr && settings_.monitored) monitor_.check(*machines_[process->index]);
     job_.now = timeline_.now();
     ++job_.probes[Probe::steps];

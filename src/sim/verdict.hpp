@@ -19,6 +19,7 @@ inline void expect(bool holds, std::string_view otherwise) {
 enum class Probe : std::uint8_t {
   runs,
   steps,
+  idle_steps,
   simulated_us,
   tasks,
   restored_tasks,
@@ -73,6 +74,7 @@ class Probes {
   static constexpr std::size_t size = static_cast<std::size_t>(Probe::count);
   static constexpr std::array<std::string_view, size> names{"runs",
                                                             "steps",
+                                                            "idle_steps",
                                                             "simulated_us",
                                                             "tasks",
                                                             "restored_tasks",

@@ -8,7 +8,7 @@ foreach(shard RANGE 1 6)
   set_property(TEST sim_test_${shard} APPEND PROPERTY ENVIRONMENT GTEST_FILTER=-${largest})
 endforeach()
 add_test(NAME largest_simulation COMMAND sim_test --gtest_filter=${largest})
-# It bounds its own steps, and the simulator reports hangs. This limit is only for a fault of the simulator.
+# It bounds its own steps when it ends. This limit is for a run that never does.
 set_tests_properties(largest_simulation PROPERTIES TIMEOUT 1500)
 # The promise tests with every chain lowered, less one that counts packets and one that has no network.
 add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*:Carried*:Subscribed*-*FewPackets*:*AWakerThat*)

@@ -74,7 +74,8 @@ TEST(Simulator, ReachesTwoThousandNodesOfSixtyFourWorkers) {
   const Probes probes =
       run_seeds(1, {.domains = 2000, .shape = {1, 64}}, hot_program({.bytes = 1024, .fan_out = 8}));
   EXPECT_GT(probes[Probe::tasks], 8000U);
-  EXPECT_LT(probes[Probe::steps], 24'700'000U);  // it takes 23 million
+  EXPECT_LT(probes[Probe::steps], 24'700'000U);    // it takes 23 million
+  EXPECT_LT(probes[Probe::idle_steps], 392'000U);  // and 365,000
 }
 
 }  // namespace
