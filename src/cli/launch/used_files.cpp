@@ -202,6 +202,34 @@ std::set<fs::path> busy_folders() {
           resolved("/proc/self/fd/2").parent_path()};
 }
 
+// Troth, NFS and Python make and remove these by themselves.
+bool comes_and_goes(const fs::path& path, bool may_be_folder) {
+  const std::string name = path.filename();
+  return (may_be_folder && name.starts_with("troth-")) || name.starts_with(".nfs") || name == "__pycache__";
+}
+
+// Of those that the job has listed. One that went during a run may be the scratch file of a tool that is not
+// watched.
+std::set<fs::path> names_that_have_gone(UsedFiles& used) {
+  std::set<fs::path> found;
+  const std::set<fs::path> busy = busy_folders();
+  for (const fs::path& folder : used.others[Kind::names]) {
+    const fs::path real = resolved(folder);
+    const std::int64_t time = time_of_change(real);
+    const bool has_devices =
+        (real / "").native().starts_with("/dev/") && !real.native().starts_with("/dev/shm/");
+    if (time == 0 || used.ran_at(time) || busy.contains(real) || has_devices) continue;
+    std::set<std::string> names = used.names[folder];
+    for (const fs::path& path : keeper::list_folder(folder)) names.erase(path.filename());
+    for (const std::string& name : names) {
+      const fs::path path = folder / name;
+      if (time_of_change(path) == 0 && !comes_and_goes(path, true) && !used.knows_of(path))
+        found.insert(path);
+    }
+  }
+  return found;
+}
+
 // Those that the job would find now, and did not find then. An empty folder or file gives it no bytes, and is
 // what jobs wait for as a sign to go on.
 class NewFiles {
@@ -238,15 +266,20 @@ class NewFiles {
   }
 
   // Or a file inside it has. One that came during a run may be the work of a tool that is not watched.
-  bool has_come_between_runs(const fs::path& path, int depth = 0) {
-    const std::string name = path.filename();
-    if (name.starts_with("troth-") || name.starts_with(".nfs") || name == "__pycache__") return false;
+  bool has_come_between_runs(const fs::path& path, bool was_moved = false, int depth = 0) {
     std::error_code ignored;
-    if (!fs::is_directory(depth == 0 ? fs::status(path, ignored) : fs::symlink_status(path, ignored)))
-      return !used_.ran_at(time_of_change(path)) && is_new_file(path);
+    const bool is_folder =
+        fs::is_directory(depth == 0 ? fs::status(path, ignored) : fs::symlink_status(path, ignored));
+    struct stat own {};
+    if (comes_and_goes(path, is_folder) || ::lstat(path.c_str(), &own) != 0) return false;
+    const std::int64_t time = launch::nanoseconds_of(own.st_ctim);
+    // A new name inside a folder sets both of its times, and a move only one.
+    was_moved = was_moved || (!used_.ran_at(time) &&
+                              (!S_ISDIR(own.st_mode) || time != launch::nanoseconds_of(own.st_mtim)));
+    if (!is_folder) return was_moved && is_new_file(path);
     return !used_.knows_of(path) &&
            std::ranges::any_of(keeper::list_folder(path), [&](const fs::path& inside) {
-             return has_come_between_runs(inside, depth + 1);
+             return has_come_between_runs(inside, was_moved, depth + 1);
            });
   }
 
@@ -355,6 +388,7 @@ void require_same_files(const std::vector<fs::path>& runs) {
     if (!change.empty() && !used.may_have_changed(key.first)) found.insert(key.first.string() + ' ' + change);
   }
   for (const fs::path& path : NewFiles(used, runs).all()) found.insert(path.string() + " is new");
+  for (const fs::path& path : names_that_have_gone(used)) found.insert(path.string() + " is missing");
   if (!used.others[FileNote::Kind::gap].empty()) found.insert("some could not be noted");
   if (found.empty()) return;
   throw std::runtime_error(fmt::format(
