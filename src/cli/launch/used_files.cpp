@@ -71,6 +71,7 @@ struct UsedFiles {
   std::map<Kind, std::set<fs::path>> others;
   std::set<std::pair<fs::path, fs::path>> aliases;
   std::map<fs::path, std::set<std::string>> names;  // by folder
+  std::set<fs::path> relinked;                      // these lead elsewhere now, so times there say nothing
   std::vector<Life> lives;                          // of the runs
 
   [[nodiscard]] bool ran_at(std::int64_t time, std::chrono::nanoseconds after_last_pulse = {}) const {
@@ -152,20 +153,57 @@ struct UsedFiles {
       note.kind == Kind::alias ? (void)aliases.emplace(path, part) : (void)names[path].insert(part);
   }
 
-  // What it read where a link led, it would now read where that link leads.
+  // In a copy of a listed folder, which may have been made after the job's own changes.
+  std::set<std::string> names_due(const fs::path& folder, const fs::path& copy) {
+    std::set<std::string> due = names[folder];
+    std::erase_if(due, [&](const std::string& name) {
+      return time_of_change(copy / name) == 0 && knows_of(folder / name);
+    });
+    for (const fs::path& path : keeper::list_folder(copy)) {
+      if (!due.contains(path.filename()) && knows_of(folder / path.filename())) due.insert(path.filename());
+    }
+    return due;
+  }
+
+  // What it used where a link led, it would now use where that link leads.
   void follow_aliases() {
     decltype(read) by_alias;
-    for (const auto& [alias, target] : aliases) {
+    std::set<fs::path> missed;
+    decltype(names) listed;
+    for (const auto& pair : aliases) {
+      const fs::path& alias = pair.first;
+      const fs::path& target = pair.second;
       if (resolved(alias) == target || !replaced_part_of(alias).empty()) continue;
+      const auto is_inside = [&](const fs::path& path) {
+        return std::ranges::mismatch(target, path).in1 == target.end();
+      };
+      const auto moved = [&](const fs::path& path) {
+        return path == target ? alias : alias / path.lexically_relative(target);
+      };
       for (auto each = read.lower_bound({target, 0}); each != read.end(); ++each) {
         const auto& [path, time] = each->first;
-        if (std::ranges::mismatch(target, path).in1 != target.end()) break;
-        if (may_have_changed(path)) continue;
-        const fs::path other = path == target ? alias : alias / path.lexically_relative(target);
-        by_alias.try_emplace({other, time}, each->second);
+        if (!is_inside(path)) break;
+        if (!may_have_changed(path)) by_alias.try_emplace({moved(path), time}, each->second);
       }
+      const auto each_inside = [&](Kind kind, const auto& visit) {
+        for (auto each = others[kind].lower_bound(target); each != others[kind].end() && is_inside(*each);
+             ++each)
+          visit(*each);
+      };
+      each_inside(Kind::missing, [&](const fs::path& path) {
+        if (!knows_of(path)) missed.insert(moved(path));
+      });
+      each_inside(Kind::names,
+                  [&](const fs::path& folder) { listed[moved(folder)] = names_due(folder, moved(folder)); });
     }
     read.merge(by_alias);
+    for (const auto& [folder, own] : listed) {
+      others[Kind::names].insert(folder);
+      names[folder].insert(own.begin(), own.end());
+      relinked.insert(folder);
+    }
+    relinked.insert(missed.begin(), missed.end());
+    others[Kind::missing].merge(missed);
   }
 };
 
@@ -218,7 +256,8 @@ std::set<fs::path> names_that_have_gone(UsedFiles& used) {
     const std::int64_t time = time_of_change(real);
     const bool has_devices =
         (real / "").native().starts_with("/dev/") && !real.native().starts_with("/dev/shm/");
-    if (time == 0 || used.ran_at(time) || busy.contains(real) || has_devices) continue;
+    if (time == 0 || busy.contains(real) || has_devices) continue;
+    if (used.ran_at(time) && !used.relinked.contains(folder)) continue;
     std::set<std::string> names = used.names[folder];
     for (const fs::path& path : keeper::list_folder(folder)) names.erase(path.filename());
     for (const std::string& name : names) {
@@ -239,7 +278,7 @@ class NewFiles {
   std::set<fs::path> all() {
     std::set<fs::path> found;
     for (const fs::path& path : used_.others[Kind::missing]) {
-      if (is_new_file(path) || has_come_between_runs(path)) found.insert(path);
+      if (is_new_file(path) || has_come_between_runs(path, used_.relinked.contains(path))) found.insert(path);
     }
     for (const fs::path& folder : used_.others[Kind::listed]) {
       for (const fs::path& path : keeper::list_folder(folder)) {
@@ -250,7 +289,9 @@ class NewFiles {
     for (const fs::path& folder : used_.others[Kind::names]) {
       if (busy.contains(resolved(folder))) continue;
       for (const fs::path& path : keeper::list_folder(folder)) {
-        if (!used_.names[folder].contains(path.filename()) && has_come_between_runs(path)) found.insert(path);
+        if (!used_.names[folder].contains(path.filename()) &&
+            has_come_between_runs(path, used_.relinked.contains(folder)))
+          found.insert(path);
       }
     }
     return found;
@@ -266,7 +307,7 @@ class NewFiles {
   }
 
   // Or a file inside it has. One that came during a run may be the work of a tool that is not watched.
-  bool has_come_between_runs(const fs::path& path, bool was_moved = false, int depth = 0) {
+  bool has_come_between_runs(const fs::path& path, bool was_moved, int depth = 0) {
     std::error_code ignored;
     const bool is_folder =
         fs::is_directory(depth == 0 ? fs::status(path, ignored) : fs::symlink_status(path, ignored));

@@ -31,6 +31,7 @@ enum class Act : std::uint8_t {
   truncates,
   makes_folder,
   makes_unique_folder,
+  makes_link,
   replaces,
   links,
   renames
@@ -79,8 +80,8 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"mkdtemp", Act::makes_unique_folder},
                                    Call{"link", Act::links},
                                    Call{"linkat", Act::links, 1, true},
-                                   Call{"symlink", Act::replaces, 1},
-                                   Call{"symlinkat", Act::replaces, 2, true},
+                                   Call{"symlink", Act::makes_link, 1},
+                                   Call{"symlinkat", Act::makes_link, 2, true},
                                    Call{"truncate", Act::truncates},
                                    Call{"remove", Act::replaces},
                                    Call{"rmdir", Act::replaces},
@@ -130,10 +131,7 @@ struct Arguments {
 };
 
 void note_opening(int folder, const char* path, Word flags, int descriptor) {
-  if ((flags & O_PATH) != 0) {
-    note_presence(folder, path);
-    return note_where_it_leads(folder, path);
-  }
+  if ((flags & O_PATH) != 0) return note_where_it_leads(folder, path);
   if ((flags & O_TMPFILE) == O_TMPFILE) return;
   if ((flags & (O_WRONLY | O_TRUNC | O_APPEND | O_EXCL)) != 0) {
     note_opened_for_writing(folder, path, descriptor);
@@ -171,6 +169,9 @@ void note_outcome(const Arguments& given, Word result, int error) {
     case Act::makes_folder:
     case Act::makes_unique_folder:
       if (act == Act::makes_folder ? number == 0 : result != 0) note_new_folder(folder, path);
+      return;
+    case Act::makes_link:
+      if (number == 0) note_new_link(folder, path);
       return;
     case Act::replaces:
     case Act::links:

@@ -12,6 +12,7 @@
 #include <charconv>
 #include <climits>
 #include <cstring>
+#include <utility>
 
 #include "launch/file_notes.hpp"
 
@@ -52,6 +53,7 @@ struct Notebook {
   }
 };
 
+constexpr int most_links = 4;  // in a row, as the stack may be small
 constexpr char zero = 0;
 constexpr std::string_view separator(&zero, 1);
 
@@ -169,6 +171,31 @@ struct Entry {
     add(name);
   }
 
+  // Puts the real path in place of its first bytes, if they lead to anything.
+  bool follow(std::size_t bytes) {
+    const std::size_t rest = std::string_view(path.data(), path_bytes).copy(room.data(), room.size(), bytes);
+    const char next = std::exchange(path[bytes], '\0');
+    const int found = open_unwatched(path.data(), O_PATH);
+    path[bytes] = next;
+    if (found < 0) return false;
+    path_bytes = 0;
+    add_path_of(found);
+    close(found);
+    add({room.data(), rest});
+    return true;
+  }
+
+  // As far as they are there. Returns the path to the end of the next name.
+  std::string_view follow_folders() {
+    const std::string_view given(path.data(), path_bytes);
+    for (std::size_t end = given.find_last_not_of('/') + 1, cut = 0; end > 0; end = cut) {
+      cut = given.rfind('/', end - 1);
+      if (cut == std::string_view::npos || cut == 0 || follow(cut))
+        return {path.data(), path_bytes - (given.size() - end)};
+    }
+    return {};
+  }
+
   // Returns false for Troth's own files, and those that describe a machine or process, which the next
   // allocation need not share.
   [[nodiscard]] bool counts() const {
@@ -282,6 +309,30 @@ void with_both_paths(int folder, const char* path, int descriptor, const auto& u
   });
 }
 
+// Calls use(path) with what the link says, if it is one.
+void with_target_of(int folder, std::string_view link, const auto& use) {
+  with_entry(folder, link, [&](Entry& entry) {
+    const long bytes = syscall(SYS_readlink, entry.path.data(), entry.room.data(), PATH_MAX);
+    if (bytes <= 0) return;
+    entry.path_bytes = entry.room[0] == '/' ? 0 : std::string_view(entry.path.data()).rfind('/') + 1;
+    entry.add({entry.room.data(), static_cast<std::size_t>(bytes)});
+    use(entry.path.data());
+  });
+}
+
+// By the path as it was given, and by one with no link before its end, since a link may go with the job.
+void note_name(int folder, const char* path, Kind kind, int links = 0) {
+  with_entry(folder, path, [&](Entry& entry) {
+    entry.write_once(kind);
+    const std::string_view first_unfollowed = entry.follow_folders();
+    if (entry.counts()) entry.write_once(kind);
+    if (kind != Kind::missing || links == most_links) return;
+    // It may be a link that leads nowhere.
+    with_target_of(AT_FDCWD, first_unfollowed,
+                   [&](const char* target) { note_name(AT_FDCWD, target, kind, links + 1); });
+  });
+}
+
 // To close any descriptor of that file would drop this process's lock.
 bool holds_lock_on(int descriptor) {
   struct flock found {};
@@ -392,14 +443,19 @@ void note_listing(int folder, const char* path, bool is_pattern) {
   std::string_view text = path;
   if (is_pattern) text = {path, text.rfind('/', text.find_first_of("*?[")) + 1};
   with_entry(folder, text, [](Entry& entry) {
-    entry.write_libraries();
-    entry.write_names();
+    const auto write = [&] {
+      entry.write_libraries();
+      entry.write_names();
+    };
+    write();
+    note_where_it_leads(AT_FDCWD, entry.path.data());
+    if (entry.follow(entry.path_bytes) && entry.counts()) write();
   });
 }
 
 void note_where_it_leads(int folder, const char* path) {
   const auto target = static_cast<int>(syscall(SYS_openat, folder, path, O_PATH | O_CLOEXEC));
-  if (target < 0) return;
+  if (target < 0) return errno == ENOENT ? note_absence(folder, path) : void();
   with_entry(folder, path, [&](Entry& entry) {
     const std::string_view given(entry.path.data(), entry.path_bytes);
     entry.add(separator);
@@ -407,27 +463,30 @@ void note_where_it_leads(int folder, const char* path) {
     if (given != given.end() + 1) entry.write_once(Kind::alias);
   });
   close(target);
+  note_presence(folder, path);
 }
 
-void note_absence(int folder, const char* path) {
-  with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::missing); });
+void note_new_link(int folder, const char* path) {
+  note_replacement(folder, path);
+  with_target_of(folder, path, [](const char* target) {
+    if (struct stat file{}; stat_unwatched(AT_FDCWD, target, file)) note_where_it_leads(AT_FDCWD, target);
+  });
 }
+
+void note_absence(int folder, const char* path) { note_name(folder, path, Kind::missing); }
 
 void note_presence(int folder, const char* path) {
-  with_entry(folder, path, [](Entry& entry) { entry.write_presence(); });
+  with_entry(folder, path, [](Entry& entry) {
+    entry.write_presence();
+    if (entry.has_written(Kind::missing) && entry.follow(entry.path_bytes)) entry.write_presence();
+  });
 }
 
-void note_change(int folder, const char* path) {
-  with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::changed); });
-}
+void note_change(int folder, const char* path) { note_name(folder, path, Kind::changed); }
 
-void note_replacement(int folder, const char* path) {
-  with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::replaced); });
-}
+void note_replacement(int folder, const char* path) { note_name(folder, path, Kind::replaced); }
 
-void note_new_folder(int folder, const char* path) {
-  with_entry(folder, path, [](Entry& entry) { entry.write_once(Kind::seen); });
-}
+void note_new_folder(int folder, const char* path) { note_name(folder, path, Kind::seen); }
 
 // The job may have looked for it in vain, and then built it. A checkpoint lists a task's libraries too, but
 // emitted files do not.

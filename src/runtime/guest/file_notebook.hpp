@@ -19,7 +19,7 @@ void note_read_unseen(const char* path);
 // It has got a second name, by which the job may read or write it.
 void note_linked(int folder, const char* path);
 void note_listing(int folder, const char* path, bool is_pattern);
-// The job may go on by a path that has no link in it.
+// The job may go on by a path that has no link in it. This notes its presence or absence too.
 void note_where_it_leads(int folder, const char* path);
 void note_absence(int folder, const char* path);
 void note_presence(int folder, const char* path);
@@ -27,6 +27,7 @@ void note_presence(int folder, const char* path);
 void note_change(int folder, const char* path);
 // The job has made, renamed or removed that name.
 void note_replacement(int folder, const char* path);
+void note_new_link(int folder, const char* path);
 void note_new_folder(int folder, const char* path);
 
 // These may be called in any job. The last must be before each checkpoint.
