@@ -28,6 +28,7 @@ enum class Act : std::uint8_t {
   matches,
   follows,
   runs,
+  searches,
   truncates,
   makes_folder,
   makes_unique_folder,
@@ -69,6 +70,10 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"canonicalize_file_name", Act::follows},
                                    Call{"execve", Act::runs},
                                    Call{"execv", Act::runs},
+                                   Call{"posix_spawn", Act::runs, 1},
+                                   Call{"execvp", Act::searches},
+                                   Call{"execvpe", Act::searches},
+                                   Call{"posix_spawnp", Act::searches, 1},
                                    Call{"posix_spawn_file_actions_addopen", Act::opens_for_child, 2},
                                    Call{"creat", Act::creates},
                                    Call{"mkstemp", Act::creates},
@@ -102,7 +107,8 @@ std::string_view plain_name(std::string_view name) {
 
 // None has more arguments, and all of them go in the same registers.
 using Word = std::uintptr_t;
-using Function = Word(Word, Word, Word, Word, Word);
+using Function = Word(Word, Word, Word, Word, Word, Word);
+using Words = std::array<Word, 6>;
 
 // One for each name and version.
 struct Slot {
@@ -115,7 +121,7 @@ std::size_t used_slots = 0;
 
 struct Arguments {
   const Call& call;
-  const std::array<Word, 5>& words;
+  const Words& words;
 
   [[nodiscard]] const char* text(std::size_t place) const {
     return reinterpret_cast<const char*>(words[place]);
@@ -186,7 +192,7 @@ void note_outcome(const Arguments& given, Word result, int error) {
 }
 
 [[gnu::noinline]] __attribute__((no_sanitize("undefined"))) Word make_call(const Slot& slot,
-                                                                           const std::array<Word, 5>& words) {
+                                                                           const Words& words) {
   const Call& call = slot.call;
   const Arguments given{call, words};
   const char* const path = call.act != Act::lists_descriptor ? given.text(call.path) : nullptr;
@@ -194,12 +200,13 @@ void note_outcome(const Arguments& given, Word result, int error) {
   int error = errno;
   if (call.act == Act::lists_descriptor) note_listing(static_cast<int>(words[0]), "", false);
   if (has_path && call.act == Act::runs) note_loaded_code(path);
+  if (has_path && call.act == Act::searches) note_search_for_program(path);
   if (has_path && call.act == Act::follows) note_where_it_leads(given.folder_of(call.path), path);
   errno = error;
-  const Word result =
-      slot.function != nullptr
-          ? slot.function(words[0], words[1], words[2], words[3], words[4])
-          : static_cast<Word>(syscall(slot.system_call, words[0], words[1], words[2], words[3], words[4]));
+  const Word result = slot.function != nullptr
+                          ? slot.function(words[0], words[1], words[2], words[3], words[4], words[5])
+                          : static_cast<Word>(syscall(slot.system_call, words[0], words[1], words[2],
+                                                      words[3], words[4], words[5]));
   error = errno;
   if (has_path) note_outcome(given, result, error);
   errno = error;
@@ -207,8 +214,8 @@ void note_outcome(const Arguments& given, Word result, int error) {
 }
 
 template <std::size_t Index>
-Word through_slot(Word first, Word second, Word third, Word fourth, Word fifth) {
-  return make_call(slots[Index], {first, second, third, fourth, fifth});
+Word through_slot(Word first, Word second, Word third, Word fourth, Word fifth, Word sixth) {
+  return make_call(slots[Index], {first, second, third, fourth, fifth, sixth});
 }
 
 template <std::size_t... Indices>

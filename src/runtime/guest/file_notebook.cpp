@@ -340,7 +340,7 @@ bool holds_lock_on(int descriptor) {
   return fcntl(descriptor, F_OFD_GETLK, &found) == 0 && found.l_pid == syscall(SYS_getpid);
 }
 
-// For a file that the job uses without opening it. Calls use(entry, file) too.
+// For a file that the job uses without opening it. Calls use(entry, file, descriptor) too.
 void note_use(int folder, const char* path, const auto& use) {
   struct stat file {};
   if (!stat_unwatched(folder, path, file) && errno == ENOENT) note_absence(folder, path);
@@ -349,7 +349,7 @@ void note_use(int folder, const char* path, const auto& use) {
       static_cast<int>(syscall(SYS_openat, folder, path, O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (descriptor < 0) return;
   with_both_paths(folder, path, descriptor, [&](Entry& entry) {
-    use(entry, file);
+    use(entry, file, descriptor);
     entry.write_reading(descriptor, file);
   });
   if (!holds_lock_on(descriptor)) close(descriptor);
@@ -368,21 +368,34 @@ void note_source_of_cache(int folder, std::string_view path) {
   });
 }
 
-std::string_view folder_of_notes(char** environment) {
-  const std::string_view name = launch::file_notes_variable;
+// The job may have looked for it in vain, and then built it. The kernel opens a script's interpreter.
+void note_code(const char* path, int scripts) {
+  std::array<char, 257> line{};  // as much as the kernel reads
+  note_use(AT_FDCWD, path, [&](Entry& entry, const struct stat&, int descriptor) {
+    entry.write_once(Kind::seen);
+    if (pread(descriptor, line.data(), line.size() - 1, 0) < 0) line[0] = 0;
+  });
+  const std::string_view text = line.data();
+  const std::size_t start = text.find_first_not_of(" \t", 2);
+  if (!text.starts_with("#!") || start == std::string_view::npos || scripts == most_links) return;
+  line[std::min(text.find_first_of(" \t\n", start), text.size())] = 0;
+  if (line[start] != 0) note_code(&line[start], scripts + 1);
+}
+
+std::string_view value_of(std::string_view name, char** environment, std::string_view otherwise = {}) {
   for (; environment != nullptr && *environment != nullptr; ++environment) {
     const char* const entry = *environment;
     if (std::string_view(entry).starts_with(name) && entry[name.size()] == '=')
       return entry + name.size() + 1;
   }
-  return {};
+  return otherwise;
 }
 
 }  // namespace
 
 bool open_file_notebook(char** environment) {
   constexpr ssize_t id_bytes = 36;
-  const std::string_view folder = folder_of_notes(environment);
+  const std::string_view folder = value_of(launch::file_notes_variable, environment);
   if (folder.empty() || folder.size() > PATH_MAX - NAME_MAX) return false;
   char* const name = stpcpy(std::ranges::copy(folder, notes_file.data()).out, "/");
   run_folder = {notes_file.data(), folder.rfind('/') + 1};
@@ -432,11 +445,12 @@ void note_opened_for_writing(int folder, const char* path, int descriptor) {
 }
 
 void note_read_unseen(const char* path) {
-  note_use(AT_FDCWD, path, [](Entry&, const struct stat&) {});
+  note_use(AT_FDCWD, path, [](Entry&, const struct stat&, int) {});
 }
 
 void note_linked(int folder, const char* path) {
-  note_use(folder, path, [](Entry& entry, const struct stat& file) { entry.write_means_to_write(file); });
+  note_use(folder, path,
+           [](Entry& entry, const struct stat& file, int) { entry.write_means_to_write(file); });
 }
 
 void note_listing(int folder, const char* path, bool is_pattern) {
@@ -488,11 +502,28 @@ void note_replacement(int folder, const char* path) { note_name(folder, path, Ki
 
 void note_new_folder(int folder, const char* path) { note_name(folder, path, Kind::seen); }
 
-// The job may have looked for it in vain, and then built it. A checkpoint lists a task's libraries too, but
-// emitted files do not.
+void note_search_for_program(const char* name) {
+  if (std::string_view(name).find('/') != std::string_view::npos) return note_loaded_code(name);
+  std::string_view folders = value_of("PATH", __environ, "/bin:/usr/bin");
+  for (bool goes_on = true; goes_on;) {
+    const std::size_t end = folders.find(':');
+    goes_on = end != std::string_view::npos;
+    with_entry(AT_FDCWD, folders.substr(0, end), [&](Entry& entry) {
+      if (!std::string_view(entry.path.data()).ends_with('/')) entry.add("/");
+      entry.add(name);
+      note_loaded_code(entry.path.data());
+      struct stat file {};
+      if (stat_unwatched(AT_FDCWD, entry.path.data(), file) && S_ISREG(file.st_mode) &&
+          syscall(SYS_access, entry.path.data(), X_OK) == 0)
+        goes_on = false;
+    });
+    folders.remove_prefix(end + 1);
+  }
+}
+
+// A checkpoint lists a task's libraries too, but emitted files do not.
 void note_loaded_code(const char* path) {
-  if (notebook != nullptr)
-    note_use(AT_FDCWD, path, [](Entry& entry, const struct stat&) { entry.write_once(Kind::seen); });
+  if (notebook != nullptr) note_code(path, 0);
 }
 
 void make_file_notes_last() {

@@ -21,6 +21,8 @@ void note_linked(int folder, const char* path);
 void note_listing(int folder, const char* path, bool is_pattern);
 // The job may go on by a path that has no link in it. This notes its presence or absence too.
 void note_where_it_leads(int folder, const char* path);
+// As execvp() makes it.
+void note_search_for_program(const char* name);
 void note_absence(int folder, const char* path);
 void note_presence(int folder, const char* path);
 // Of its bytes.
