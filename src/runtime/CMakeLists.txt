@@ -17,7 +17,8 @@ endif()
 
 # It goes into any program, so it names no library and no version of a symbol. The keeper has its bytes.
 file(GLOB preloaded CONFIGURE_DEPENDS guest/preloaded/*.cpp)
-add_library(troth_preloaded MODULE ${preloaded} guest/file_calls.cpp guest/file_notebook.cpp guest/imports.cpp)
+add_library(troth_preloaded MODULE ${preloaded} guest/file_calls.cpp guest/file_notebook.cpp guest/imports.cpp
+                                   guest/tree_walks.cpp)
 set_source_files_properties(guest/preloaded/strings.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set_target_properties(troth_preloaded PROPERTIES LINK_LIBRARIES "" CXX_VISIBILITY_PRESET hidden UNITY_BUILD OFF
                                                  VISIBILITY_INLINES_HIDDEN ON)

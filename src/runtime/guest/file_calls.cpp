@@ -13,6 +13,7 @@
 
 #include "runtime/guest/file_notebook.hpp"
 #include "runtime/guest/imports.hpp"
+#include "runtime/guest/tree_walks.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -26,6 +27,8 @@ enum class Act : std::uint8_t {
   lists,
   lists_descriptor,
   matches,
+  walks,
+  steps,
   follows,
   runs,
   searches,
@@ -63,6 +66,10 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"scandir", Act::lists},
                                    Call{"fdopendir", Act::lists_descriptor},
                                    Call{"glob", Act::matches},
+                                   Call{"ftw", Act::walks},
+                                   Call{"nftw", Act::walks},
+                                   Call{"fts_read", Act::steps},
+                                   Call{"fts64_read", Act::steps},
                                    Call{"chdir", Act::follows},
                                    Call{"readlink", Act::follows},
                                    Call{"readlinkat", Act::follows, 1, true},
@@ -167,8 +174,9 @@ void note_outcome(const Arguments& given, Word result, int error) {
     case Act::opens_for_child:
       return (given.flags() & O_ACCMODE) == O_RDONLY ? note_read_unseen(path) : note_change(folder, path);
     case Act::lists:
+      return note_listing(folder, path);
     case Act::matches:
-      return note_listing(folder, path, act == Act::matches);
+      return note_matches(path);
     case Act::truncates:
       if (number == 0) note_change(folder, path);
       return;
@@ -191,23 +199,26 @@ void note_outcome(const Arguments& given, Word result, int error) {
   }
 }
 
-[[gnu::noinline]] __attribute__((no_sanitize("undefined"))) Word make_call(const Slot& slot,
-                                                                           const Words& words) {
+[[gnu::noinline]] __attribute__((no_sanitize("undefined"))) Word make_call(const Slot& slot, Words words) {
   const Call& call = slot.call;
   const Arguments given{call, words};
-  const char* const path = call.act != Act::lists_descriptor ? given.text(call.path) : nullptr;
+  const char* const path =
+      call.act != Act::lists_descriptor && call.act != Act::steps ? given.text(call.path) : nullptr;
   const bool has_path = path != nullptr && *path != 0;
   int error = errno;
-  if (call.act == Act::lists_descriptor) note_listing(static_cast<int>(words[0]), "", false);
+  if (call.act == Act::lists_descriptor) note_listing(static_cast<int>(words[0]), "");
   if (has_path && call.act == Act::runs) note_loaded_code(path);
   if (has_path && call.act == Act::searches) note_search_for_program(path);
-  if (has_path && call.act == Act::follows) note_where_it_leads(given.folder_of(call.path), path);
+  if (has_path && (call.act == Act::follows || call.act == Act::walks))
+    note_where_it_leads(given.folder_of(call.path), path);
+  if (call.act == Act::walks) words[1] = watched_visitor(words[1]);
   errno = error;
   const Word result = slot.function != nullptr
                           ? slot.function(words[0], words[1], words[2], words[3], words[4], words[5])
                           : static_cast<Word>(syscall(slot.system_call, words[0], words[1], words[2],
                                                       words[3], words[4], words[5]));
   error = errno;
+  if (call.act == Act::steps && result != 0) note_step_of_walk(reinterpret_cast<const void*>(result));
   if (has_path) note_outcome(given, result, error);
   errno = error;
   return result;

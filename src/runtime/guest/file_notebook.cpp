@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -54,6 +55,7 @@ struct Notebook {
 };
 
 constexpr int most_links = 4;  // in a row, as the stack may be small
+constexpr std::string_view wildcards = "*?[";
 constexpr char zero = 0;
 constexpr std::string_view separator(&zero, 1);
 
@@ -382,6 +384,35 @@ void note_code(const char* path, int scripts) {
   if (line[start] != 0) note_code(&line[start], scripts + 1);
 }
 
+// Goes where glob() has gone.
+void note_matches_in(std::string_view folder, std::string_view pattern) {
+  pattern.remove_prefix(std::min(pattern.find_first_not_of('/'), pattern.size()));
+  const std::string_view part = pattern.substr(0, pattern.find('/'));
+  const std::string_view rest = pattern.substr(part.size());
+  if (part.empty() || part.size() > NAME_MAX) return;
+  const auto enter = [&](std::string_view name) {
+    with_entry(AT_FDCWD, folder, [&](Entry& inside) {
+      if (!folder.ends_with('/')) inside.add("/");
+      inside.add(name);
+      struct stat file {};
+      if (!stat_unwatched(AT_FDCWD, inside.path.data(), file))
+        return errno == ENOENT ? note_absence(AT_FDCWD, inside.path.data()) : void();
+      note_presence(AT_FDCWD, inside.path.data());
+      if (S_ISDIR(file.st_mode)) note_matches_in(inside.path.data(), rest);
+    });
+  };
+  if (part.find_first_of(wildcards) == std::string_view::npos) return enter(part);
+  with_entry(AT_FDCWD, folder, [&](Entry& entry) {
+    note_listing(AT_FDCWD, entry.path.data());
+    if (rest.empty()) return;
+    std::array<char, NAME_MAX + 1> wanted{};
+    part.copy(wanted.data(), NAME_MAX);
+    entry.each_name([&](std::string_view name) {
+      if (fnmatch(wanted.data(), name.data(), FNM_PERIOD) == 0) enter(name);
+    });
+  });
+}
+
 std::string_view value_of(std::string_view name, char** environment, std::string_view otherwise = {}) {
   for (; environment != nullptr && *environment != nullptr; ++environment) {
     const char* const entry = *environment;
@@ -453,10 +484,17 @@ void note_linked(int folder, const char* path) {
            [](Entry& entry, const struct stat& file, int) { entry.write_means_to_write(file); });
 }
 
-void note_listing(int folder, const char* path, bool is_pattern) {
-  std::string_view text = path;
-  if (is_pattern) text = {path, text.rfind('/', text.find_first_of("*?[")) + 1};
-  with_entry(folder, text, [](Entry& entry) {
+void note_matches(const char* pattern) {
+  const std::string_view text = pattern;
+  const std::size_t start = text.rfind('/', text.find_first_of(wildcards)) + 1;
+  with_entry(AT_FDCWD, text.substr(0, start), [&](Entry& entry) {
+    note_listing(AT_FDCWD, entry.path.data());  // braces may name anything there
+    note_matches_in(entry.path.data(), text.substr(start));
+  });
+}
+
+void note_listing(int folder, const char* path) {
+  with_entry(folder, path, [](Entry& entry) {
     const auto write = [&] {
       entry.write_libraries();
       entry.write_names();

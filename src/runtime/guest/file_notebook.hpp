@@ -18,7 +18,9 @@ void note_opened_for_writing(int folder, const char* path, int descriptor);
 void note_read_unseen(const char* path);
 // It has got a second name, by which the job may read or write it.
 void note_linked(int folder, const char* path);
-void note_listing(int folder, const char* path, bool is_pattern);
+void note_listing(int folder, const char* path);
+// Of glob(), which takes memory from the heap, as this may.
+void note_matches(const char* pattern);
 // The job may go on by a path that has no link in it. This notes its presence or absence too.
 void note_where_it_leads(int folder, const char* path);
 // As execvp() makes it.
