@@ -18,7 +18,7 @@ This one leaves that to the name. It only refuses, by a fact: this job opened th
 | Over 64 MiB, or 256 MiB in all, `run` hashes a file in the background, up to 64 GiB | Hashing 1,000 files for their headers took 25 s at their opening. One with no hash must be untouched. |
 | No lock, no heap, and buffers from `mmap` | The earlier watcher crashed small stacks and signal handlers |
 
-The tests are tests/launching/test_used_files.py and test_static.py. Only a job with `--resume` pays: about five system calls at each call that takes a path, a note for each distinct path, and one more reading of its files.
+The tests are tests/launching/test_used_files.py and test_static.py. Only a job with `--resume` pays: five to fifteen system calls at each call that takes a path, a note for each distinct path, and one more reading of its files.
 
 ## What stays the user's word
 
@@ -28,7 +28,7 @@ The tests are tests/launching/test_used_files.py and test_static.py. Only a job 
 | Files of any tool, if the keeper's folder has a space or colon in its path | `LD_PRELOAD` has no way to quote |
 | An empty file or folder that has come | A job that waits for a sign makes the same calls as one whose answer depends on it, and to refuse the first would break programs that 0.3.0 ran |
 | A new file in a listed folder that is `run`'s working folder, its log's or a temporary one | Python lists the folder that gets each allocation's Slurm log, and other jobs' results |
-| A new file in a listed folder, if it came during a run | It may be the output of a tool that is not watched |
+| A name in a listed folder, if it came or went during a run | It may be the work of a tool that is not watched |
 | A file of which the job took only the size or time | `stat` is also how a program asks whether a log exists |
 | An edit during a run, to a file that the job had opened for writing too; within 30 s of a SIGKILL, if it had opened it only to write; at any time, once it has written or touched it | The job's own write leaves the same file. Writes by `stdio` or through a mapping pass no function that can be replaced, inotify names no process, and a lease would hold up the job's own opens. |
 

@@ -21,16 +21,4 @@ To hash a linked file and close it dropped the tool's own lock on it, so such a 
 Times cannot stand for names, since a folder that is copied for each allocation has only new ones.
 
 **Left.** See [what stays the user's word](../files-on-resume.md#what-stays-the-users-word).
-A model testing this fix found these too. No fix for them has been tried, and the causes are read from the code.
-
-| Old answer or needless refusal | Cause |
-|---|---|
-| A link behind the job's own link leads elsewhere | The target of `symlink` is not noted |
-| A listing or a missing file through a link | Those notes have one path, and aliases cover only reads |
-| A folder has come after `cd` failed | That call notes no absence |
-| `nftw`, `fts`, a `glob` of two levels, `execvp` | The C library makes their calls itself |
-| A listed name has gone, or a new one begins with `troth-` | Neither is compared |
-| A folder was moved in | Only its files' times are asked |
-| A `#!` interpreter was rebuilt | `AT_EXECFN` names the script |
-| Refused after a SIGKILL just after a write through `O_RDWR` | It came after the run's last sign of life |
-| Refused for a `.pyc` that was made again | Its header has its source's time |
+A model testing this fix found [further changes that were missed](resume-missed-indirect-uses.md), and [needless refusals](resume-refused-own-late-write.md).

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <fstream>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -229,15 +232,26 @@ std::string change_of(const fs::path& path, const FileNote& then) {
   return now.hash == then.hash ? "" : "has changed";
 }
 
-// Logs, results and other jobs' files keep coming there.
-std::set<fs::path> busy_folders() {
+// Logs, results and other jobs' files keep coming into the busy ones. Processes and devices differ in each
+// allocation.
+std::set<fs::path> compared_listings(UsedFiles& used) {
   std::error_code ignored;
-  return {resolved("."),
-          resolved("/tmp"),
-          resolved("/dev/shm"),
-          resolved(fs::temp_directory_path(ignored)),
-          resolved("/proc/self/fd/1").parent_path(),
-          resolved("/proc/self/fd/2").parent_path()};
+  const std::set<fs::path> busy{resolved("."),
+                                resolved("/tmp"),
+                                resolved("/dev/shm"),
+                                resolved("/etc"),
+                                resolved("/run"),
+                                resolved(fs::temp_directory_path(ignored)),
+                                resolved("/proc/self/fd/1").parent_path(),
+                                resolved("/proc/self/fd/2").parent_path()};
+  std::set<fs::path> folders = used.others[Kind::names];
+  std::erase_if(folders, [&](const fs::path& folder) {
+    const fs::path real = resolved(folder);
+    const auto is_in = [&](const char* top) { return (real / "").native().starts_with(top); };
+    return busy.contains(real) || is_in("/proc/") || is_in("/sys/") ||
+           (is_in("/dev/") && !is_in("/dev/shm/"));
+  });
+  return folders;
 }
 
 // Troth, NFS and Python make and remove these by themselves.
@@ -250,14 +264,9 @@ bool comes_and_goes(const fs::path& path, bool may_be_folder) {
 // watched.
 std::set<fs::path> names_that_have_gone(UsedFiles& used) {
   std::set<fs::path> found;
-  const std::set<fs::path> busy = busy_folders();
-  for (const fs::path& folder : used.others[Kind::names]) {
-    const fs::path real = resolved(folder);
-    const std::int64_t time = time_of_change(real);
-    const bool has_devices =
-        (real / "").native().starts_with("/dev/") && !real.native().starts_with("/dev/shm/");
-    if (time == 0 || busy.contains(real) || has_devices) continue;
-    if (used.ran_at(time) && !used.relinked.contains(folder)) continue;
+  for (const fs::path& folder : compared_listings(used)) {
+    const std::int64_t time = time_of_change(resolved(folder));
+    if (time == 0 || (used.ran_at(time) && !used.relinked.contains(folder))) continue;
     std::set<std::string> names = used.names[folder];
     for (const fs::path& path : keeper::list_folder(folder)) names.erase(path.filename());
     for (const std::string& name : names) {
@@ -285,9 +294,7 @@ class NewFiles {
         if (launch::has_name_of_library(path.native()) && is_new_file(path)) found.insert(path);
       }
     }
-    const std::set<fs::path> busy = busy_folders();
-    for (const fs::path& folder : used_.others[Kind::names]) {
-      if (busy.contains(resolved(folder))) continue;
+    for (const fs::path& folder : compared_listings(used_)) {
       for (const fs::path& path : keeper::list_folder(folder)) {
         if (!used_.names[folder].contains(path.filename()) &&
             has_come_between_runs(path, used_.relinked.contains(folder)))

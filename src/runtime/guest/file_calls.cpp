@@ -30,6 +30,7 @@ enum class Act : std::uint8_t {
   walks,
   steps,
   follows,
+  resolves,
   runs,
   searches,
   truncates,
@@ -64,6 +65,7 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"faccessat", Act::asks, 1, true},
                                    Call{"opendir", Act::lists},
                                    Call{"scandir", Act::lists},
+                                   Call{"scandirat", Act::lists, 1, true},
                                    Call{"fdopendir", Act::lists_descriptor},
                                    Call{"glob", Act::matches},
                                    Call{"ftw", Act::walks},
@@ -73,8 +75,8 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"chdir", Act::follows},
                                    Call{"readlink", Act::follows},
                                    Call{"readlinkat", Act::follows, 1, true},
-                                   Call{"realpath", Act::follows},
-                                   Call{"canonicalize_file_name", Act::follows},
+                                   Call{"realpath", Act::resolves},
+                                   Call{"canonicalize_file_name", Act::resolves},
                                    Call{"execve", Act::runs},
                                    Call{"execv", Act::runs},
                                    Call{"posix_spawn", Act::runs, 1},
@@ -171,6 +173,11 @@ void note_outcome(const Arguments& given, Word result, int error) {
                                 : note_opening(folder, path, given.flags(), number);
       if (error == ENOENT) note_absence(folder, path);
       return;
+    case Act::follows:
+    case Act::resolves:
+    case Act::walks:
+      if (error == ENOENT && (act == Act::resolves ? result == 0 : number < 0)) note_absence(folder, path);
+      return;
     case Act::opens_for_child:
       return (given.flags() & O_ACCMODE) == O_RDONLY ? note_read_unseen(path) : note_change(folder, path);
     case Act::lists:
@@ -209,7 +216,7 @@ void note_outcome(const Arguments& given, Word result, int error) {
   if (call.act == Act::lists_descriptor) note_listing(static_cast<int>(words[0]), "");
   if (has_path && call.act == Act::runs) note_loaded_code(path);
   if (has_path && call.act == Act::searches) note_search_for_program(path);
-  if (has_path && (call.act == Act::follows || call.act == Act::walks))
+  if (has_path && (call.act == Act::follows || call.act == Act::resolves || call.act == Act::walks))
     note_where_it_leads(given.folder_of(call.path), path);
   if (call.act == Act::walks) words[1] = watched_visitor(words[1]);
   errno = error;

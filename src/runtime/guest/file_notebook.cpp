@@ -205,8 +205,9 @@ struct Entry {
       return std::string_view(path.data()).starts_with(top);
     };
     return !is_in(run_folder) &&
-           std::ranges::none_of(
-               std::array{"/proc/", "/sys/", "/etc/", "/run/", "/var/run/", "/dev/fd/", "/dev/std"}, is_in);
+           std::ranges::none_of(std::array{"/proc/", "/sys/", "/etc/", "/run/", "/var/run/", "/dev/fd/",
+                                           "/dev/std", "/lib64/ld-linux"},
+                                is_in);
   }
 
   [[nodiscard]] std::uint64_t key_of(Kind kind) const {
@@ -507,7 +508,7 @@ void note_listing(int folder, const char* path) {
 
 void note_where_it_leads(int folder, const char* path) {
   const auto target = static_cast<int>(syscall(SYS_openat, folder, path, O_PATH | O_CLOEXEC));
-  if (target < 0) return errno == ENOENT ? note_absence(folder, path) : void();
+  if (target < 0) return;
   with_entry(folder, path, [&](Entry& entry) {
     const std::string_view given(entry.path.data(), entry.path_bytes);
     entry.add(separator);
@@ -520,9 +521,7 @@ void note_where_it_leads(int folder, const char* path) {
 
 void note_new_link(int folder, const char* path) {
   note_replacement(folder, path);
-  with_target_of(folder, path, [](const char* target) {
-    if (struct stat file{}; stat_unwatched(AT_FDCWD, target, file)) note_where_it_leads(AT_FDCWD, target);
-  });
+  with_target_of(folder, path, [](const char* target) { note_where_it_leads(AT_FDCWD, target); });
 }
 
 void note_absence(int folder, const char* path) { note_name(folder, path, Kind::missing); }

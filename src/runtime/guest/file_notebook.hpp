@@ -21,7 +21,7 @@ void note_linked(int folder, const char* path);
 void note_listing(int folder, const char* path);
 // Of glob(), which takes memory from the heap, as this may.
 void note_matches(const char* pattern);
-// The job may go on by a path that has no link in it. This notes its presence or absence too.
+// The job may go on by a path that has no link in it. This notes its presence too.
 void note_where_it_leads(int folder, const char* path);
 // As execvp() makes it.
 void note_search_for_program(const char* name);
