@@ -151,7 +151,8 @@ class LinksTest(IndirectCase):
 
 class CallsTest(IndirectCase):
     def tool(self, body: str, *options: str) -> pathlib.Path:
-        headers = "".join(f"#include <{name}.h>\n" for name in "dirent fcntl fts ftw glob spawn sys/wait unistd".split())
+        names = "dirent fcntl fts ftw glob spawn sys/wait unistd".split()
+        headers = "".join(f"#include <{name}.h>\n" for name in names)
         return self.compile("tool", f"{headers}int go_on() {{ return 0; }} int main(int n, char** v) {{ {body} }}",
                             "-D_GNU_SOURCE", *options)
 

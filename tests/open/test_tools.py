@@ -126,7 +126,8 @@ class WatchedToolTest(ToolCase):
         job.send_signal(signal.SIGKILL if TRIGGER else signal.SIGTERM)
         job.communicate()
         self.release()
-        self.assertFalse("seed has changed" in self.allocate().communicate(timeout=PATIENCE_SECONDS)[1], "it is refused")
+        said = self.allocate().communicate(timeout=PATIENCE_SECONDS)[1]
+        self.assertFalse("seed has changed" in said, "it is refused")
 
     def test_a_cache_that_python_has_made_again_keeps_no_job_from_resuming(self) -> None:
         (module := self.data / "model.py").write_text("print(1)")
