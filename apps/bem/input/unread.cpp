@@ -126,9 +126,8 @@ bool is_a_statement(std::span<const Token> clause) {
   const auto end = std::ranges::find_if(
       clause, [](const Token& token) { return is_a_value(token) || names_a_system(token); });
   static const std::regex year("(19[0-9]|20[0-3])[0-9]");
-  const bool has_a_unit = clause.end() - end > 1 && kind_of(end[1].word) == Word::unit;
-  const bool ends_in_a_number = end != clause.end() && end->is_number() &&
-                                (has_a_unit || !end->follows("(")) && !std::regex_match(end->word, year);
+  const bool ends_in_a_number =
+      end != clause.end() && end->is_number() && !end->follows("(") && !std::regex_match(end->word, year);
   if (ends_in_a_number || std::ranges::any_of(clause, [](const Token& token) {
         return is_a_value(token) && token.follows(":=");
       }))
@@ -152,7 +151,7 @@ bool turns_the_axis(const std::string& axis, std::span<const Token> clause) {
       "hacia abajo|para baixo|nach unten|vers le bas |verso il "
       "basso|abwärts|alaspäin|nedåt|omlaag|вниз|向下|下向");
   static const std::regex north("hacia el norte|nach norden|vers le nord|verso nord|naar het noorden");
-  static const std::regex east("hacia el este|nach osten|verso est |naar het oosten");
+  static const std::regex east("hacia el este |nach osten|verso est |naar het oosten");
   std::string words;
   for (const Token& token : clause) words += token.word + " ";
   return std::regex_search(words, axis == "z" ? down : axis == "x" ? north : east);
@@ -190,7 +189,8 @@ std::string sure_axes_spoken_of(std::string_view text) {
     const bool is_subject =
         (at == 0 || (letter.has_capital() && letter.follows(",;:("))) && has_any(clause, directions);
     const bool is_named = name_follows || (name_leads && !means_and);
-    const bool opens_a_clause = (at == 0 || letter.follows(",;:(.")) && next.gap != "-";
+    const bool opens_a_clause = (at == 0 || letter.follows(",;:(.")) && next.gap != "-" &&
+                                (letter.word != "y" || has_any(tokens, " x "));
     if (((is_named || is_subject) && is_a_statement(clause)) ||
         ((is_named || opens_a_clause) && turns_the_axis(letter.word, clause)))
       axes += letter.word;
