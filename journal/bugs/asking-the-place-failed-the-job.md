@@ -6,4 +6,5 @@
 - **Fix.** A task that asks for the place in a decoy without the input's bytes gets -1 and `ESPIPE`, as from a pipe, and moves nothing. The decoy for `/dev/null` stands at 0.
 - **Test.** `test_a_task_may_ask_for_its_place_and_gets_no_wrong_one` in tests/clients/test_open_input.py.
 - **Cost.** One more call in each `ftell`. For a large file, a task cannot learn where `main` had got to.
-- **Left.** A child process, and `ftell` in a wholly static program, still get the decoy's place.
+- **What failed.** The first fix missed `fgetpos`, and copies of the descriptor that a task had made. The answer is now checked, and not the question.
+- **Left.** A child process, and `ftell` or `fgetpos` in a wholly static program, still get the decoy's place.

@@ -3,6 +3,7 @@
 //        courier steal         the same, but a task takes it from descriptor 0
 //        courier ask           emits "asked", and returns the messages a and b with the input between
 //        courier peek WAY      a task copies what it can read to the file "seen"
+//        courier peek WAY N    main() reads N lines first, and afterwards prints its place and the next
 //        courier daemon GATE   a detached process can read the standard input until GATE exists
 //        courier copy          a task reads and prints through a copy of descriptor 0
 //        courier script STEP...  takes the steps in turn, and returns the messages
@@ -14,6 +15,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -37,9 +40,31 @@ Bytes steal() {
   return read(STDIN_FILENO, byte.mutable_data(), 1) == 1 ? byte : Bytes();
 }
 
+// The C library leaves such a stream's descriptor unset, and so it may be 0.
+std::string patch_in_memory() {
+  char* text = nullptr;
+  std::size_t bytes = 0;
+  std::FILE* const stream = open_memstream(&text, &bytes);
+  stream->_fileno = STDIN_FILENO;
+  const bool is_patched = std::fputs("ab", stream) >= 0 && std::fseek(stream, 1, SEEK_SET) == 0 &&
+                          std::ftell(stream) == 1 && std::fputs("c", stream) >= 0;
+  std::string whole = std::fclose(stream) == 0 && is_patched ? text : "";
+  std::free(text);  // NOLINT(cppcoreguidelines-no-malloc)
+  return whole;
+}
+
 void peek(const std::string& way) {
   std::ofstream seen("seen");
-  if (way == "tell") seen << std::cin.tellg() << ' ' << std::ftell(stdin) << ' ' << lseek(0, 0, SEEK_CUR);
+  if (std::fpos_t place{}; way == "tell") {
+    seen << std::cin.tellg() << ' ' << std::cin.tellg() << ' ' << std::ftell(stdin) << ' '
+         << lseek(dup(STDIN_FILENO), 0, SEEK_CUR) << ' '
+         << (std::fgetpos(stdin, &place) == 0 ? place.__pos : -1);
+  }
+  if (std::fpos_t place{}; way == "roam" && std::fgetpos(stdin, &place) == 0) {
+    seen << std::cin.tellg() << ' ' << std::cin.seekg(0, std::ios::end).tellg() << ' ';
+    if (std::fsetpos(stdin, &place) == 0) seen << std::cin.tellg();
+  }
+  if (way == "memory") seen << patch_in_memory();
   if (way == "rewind") std::rewind(stdin);
   if (way == "seek") lseek(STDIN_FILENO, 0, SEEK_SET);
   if (way == "measure") std::cin.seekg(0, std::ios::end).seekg(0);
@@ -140,5 +165,11 @@ int main(int argc, char** argv) {
     std::ofstream(words.at(1) + ".txt", std::ios::app) << line << '\n';
     sum_of_main += std::strtol(line.c_str(), nullptr, 10);
   }
-  return troth::run<root>(argc, argv);
+  const long skipped = mode == "peek" && words.size() > 2 ? std::stol(words[2]) : 0;
+  std::string line;
+  for (long count = 0; count < skipped; ++count) std::getline(std::cin, line);
+  const int status = troth::run<root>(argc, argv);
+  if (status == 0 && skipped > 0 && std::cout << std::cin.tellg() && std::getline(std::cin, line))
+    std::cout << ' ' << line << '\n';
+  return status;
 }

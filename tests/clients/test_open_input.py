@@ -75,7 +75,20 @@ class DecoyTest(CourierCase):
         for form, place in {"{} <numbers": "0", "{} </dev/null": "0", "{} <large": "-1", "echo 1 | {}": "-1"}.items():
             with self.subTest(form):
                 self.assert_gives("", self.execute("sh", "-c", form.format(f"{COURIER} peek tell")))
-                self.assertEqual((self.scratch / "seen").read_text().split(), [place] * 3)
+                self.assertEqual((self.scratch / "seen").read_text().split(), [place] * 5)
+
+    def test_a_task_may_seek_in_a_small_file_and_main_reads_on_from_its_own_place(self) -> None:
+        (self.scratch / "lines").write_text("".join(f"{number:04}\n" for number in range(3000)))
+        for way, seen in (("tell", "7500 " * 4 + "7500"), ("roam", "7500 15000 7500")):
+            with self.subTest(way):
+                ended = self.execute("sh", "-c", f"{COURIER} peek {way} 1500 <lines")
+                self.assertEqual((ended.returncode, (self.scratch / "seen").read_text()), (0, seen), ended.stderr)
+                self.assertEqual(ended.stdout.split()[-2:], ["7500", "1500"])
+
+    def test_a_stream_in_memory_is_not_taken_for_the_input(self) -> None:
+        for form in ("{} </dev/null", "echo 1 | {}"):
+            self.assert_gives("", self.execute("sh", "-c", form.format(f"{COURIER} peek memory")))
+            self.assertEqual((self.scratch / "seen").read_text(), "ac")
 
     def test_a_tasks_child_that_measures_the_input_gets_no_wrong_number(self) -> None:
         (self.scratch / "numbers").write_text("12")

@@ -10,15 +10,19 @@ namespace troth::runtime {
 
 // Files in /sys claim that size whatever they hold, so tools such as `wc -c` do not trust it, and read.
 inline constexpr off_t hollow_decoy_bytes = 4096;
+// Its place. From there FIONREAD, which gives an int, still says that there is something to read.
+inline constexpr off_t past_the_end = off_t{1} << 32;
 
-// Once. `descriptors` are to lead to the decoy.
-void hide_byte_of_decoy(int decoy, const std::vector<int>& descriptors);
+// Once for each decoy. `descriptors` are to lead to it.
+void guard_decoy(int decoy, const std::vector<int>& descriptors, bool is_whole);
 
-// Before a seek. If it only asks for the place of one of those, which is not the input's, sets errno as for a
-// pipe and returns true.
-bool asks_place_in_decoy(int descriptor, off_t offset, int whence);
+// Whether it is one of those, and still leads there.
+[[nodiscard]] bool is_decoy(int descriptor);
 
-// After a seek. If the descriptor is one of those, moves it past the zeros and returns true.
-bool pass_byte_of_decoy(int descriptor);
+// Returns `place`, unless that is such a decoy's own. Then it fails as for a pipe.
+[[nodiscard]] off_t unless_in_decoy(int descriptor, off_t place);
+
+// After a seek. If the descriptor is one of those, and has such a decoy, moves it past the zeros.
+void pass_byte_of_decoy(int descriptor);
 
 }  // namespace troth::runtime

@@ -21,8 +21,6 @@ namespace {
 
 constexpr unsigned memory_devices = 1;
 constexpr off_t most_copied_bytes = 64 << 10;
-// From there FIONREAD, which gives an int, still says that there is something to read.
-constexpr off_t past_the_end = off_t{1} << 32;
 
 int checked(int outcome) {
   if (outcome < 0) throw std::system_error(errno, std::generic_category(), "cannot keep the standard input");
@@ -74,11 +72,9 @@ InputDecoy::InputDecoy() {
   checked(fstat(STDIN_FILENO, &input));
   is_whole_ = S_ISREG(input.st_mode) ? !is_anothers_decoy() && copy_whole()
                                      : input.st_rdev == makedev(memory_devices, 3);
-  if (!is_whole_) {
-    stand_for_stream();
-    hide_byte_of_decoy(decoy_, readers);
-  }
+  if (!is_whole_) stand_for_stream();
   lseek(decoy_, is_whole_ ? 0 : past_the_end, SEEK_SET);
+  guard_decoy(decoy_, readers, is_whole_);
   const std::array<timespec, 2> never{};
   checked(futimens(decoy_, never.data()));
   for (const int reader : readers) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <stdio_ext.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -10,6 +9,7 @@
 
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <cstdio>
 #include <filesystem>
 #include <mutex>
@@ -82,23 +82,20 @@ bool prepare_to_seek(std::FILE* stream, off_t offset, int whence) {
   return std::fflush(stream) == 0 && take_own_place(fileno(stream), offset, whence);
 }
 
-int seek_stream(std::FILE* stream, off_t offset, int whence) {
-  constexpr int both_directions = 3;
-  if (asks_place_in_decoy(stream->_fileno, offset, whence) || !prepare_to_seek(stream, offset, whence))
-    return -1;
-  const bool has_moved = library_fseeko != nullptr
-                             ? library_fseeko(stream, offset, whence) == 0
-                             : _IO_seekoff(stream, offset, whence, both_directions) != -1;
-  if (pass_byte_of_decoy(stream->_fileno)) __fpurge(stream);
-  return has_moved ? 0 : -1;
-}
-
 off_t seek_alone(int descriptor, off_t offset, int whence) {
-  if (asks_place_in_decoy(descriptor, offset, whence)) return -1;
   if (may_part(descriptor, offset, whence) && !take_own_place(descriptor, offset, whence)) return -1;
   const off_t place = seek(descriptor, offset, whence);
   if (place >= 0 && place < hollow_decoy_bytes) pass_byte_of_decoy(descriptor);
-  return place;
+  return unless_in_decoy(descriptor, place);
+}
+
+int seek_stream(std::FILE* stream, off_t offset, int whence) {
+  constexpr int both_directions = 3;
+  // The C library would read a block there, and still believe in that place after the job.
+  if (is_decoy(descriptor_of(stream))) return seek_alone(descriptor_of(stream), offset, whence) < 0 ? -1 : 0;
+  if (!prepare_to_seek(stream, offset, whence)) return -1;
+  if (library_fseeko != nullptr) return library_fseeko(stream, offset, whence);
+  return _IO_seekoff(stream, offset, whence, both_directions) != -1 ? 0 : -1;
 }
 
 }  // namespace
@@ -111,6 +108,13 @@ std::pair<dev_t, ino_t> file_of(int descriptor) {
 }
 
 std::string path_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+int descriptor_of(std::FILE* stream) {
+  const int before = errno;
+  const int descriptor = fileno(stream);
+  errno = before;
+  return descriptor;
+}
 
 void copy_over(int source, int target) {
   dup3(source, target, (fcntl(target, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0);
@@ -158,6 +162,7 @@ int own_fseek(std::FILE* stream, off_t offset, int whence) { return seek_stream(
 
 int own_fsetpos(std::FILE* stream, const fpos64_t* position) TROTH_REPLACES("fsetpos");
 int own_fsetpos(std::FILE* stream, const fpos64_t* position) {
+  if (is_decoy(descriptor_of(stream))) return seek_stream(stream, position->__pos, SEEK_SET);
   return prepare_to_seek(stream, position->__pos, SEEK_SET) ? _IO_fsetpos64(stream, position) : -1;
 }
 
