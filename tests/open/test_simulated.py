@@ -14,6 +14,12 @@ class SimulatedTest(ProgramTest):
     def test_a_future_that_was_returned_before_the_first_trial_keeps_none(self) -> None:
         self.assert_passes("sim_test", "Dropping.DISABLED_NorDoesOneThatWasReturnedBeforeTheFirstTrial")
 
+    def test_a_drop_catches_steps_after_very_many_droppable_ones(self) -> None:
+        self.assert_passes("sim_test", "Dropping.DISABLED_NorAfterVeryManyDroppableOnes")
+
+    def test_a_lazy_list_that_changes_machines_ends_with_its_reader(self) -> None:
+        self.assert_passes("sim_test", "Dropping.DISABLED_NorDoesALazyListThatChangesMachines")
+
     def test_coroutines_pin_no_more_than_leaves_them_room(self) -> None:
         self.assert_passes("sim_test", "Eviction.DISABLED_CoroutinesPinNoMoreThanLeavesThemRoom")
 

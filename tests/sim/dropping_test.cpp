@@ -211,6 +211,40 @@ TEST(Dropping, NorDoTheyInsideManyOtherTrials) {
   }
 }
 
+future<Word> descend(Word levels) {
+  return levels == 0 ? trials<hops_unless_first, 2>({}) : spawn<descend>(droppable, levels - 1);
+}
+future<Word> search_after_steps(const Arguments& /*unused*/) { return descend(10'000); }
+
+struct Link {
+  std::vector<future<Link>> rest;
+};
+Link next_link(Word index) {
+  spend(100us);
+  expect(index < 5000, "the list outran its drop");
+  const hints elsewhere{.place = on_machine(index), .pinned = true, .droppable = true};
+  return {{spawn<next_link>(elsewhere, index + 1)}};
+}
+future<Word> do_other_work(Word steps) {
+  spend(10ms);
+  return steps == 0 ? ready(steps) : spawn<do_other_work>(steps - 1);
+}
+future<Word> read_links(const Link& first, Word count) {
+  spend(1ms);
+  return count == 0 ? spawn<do_other_work>(Word{200}) : spawn<read_links>(first.rest[0], count - 1);
+}
+future<Word> read_a_few_links(const Arguments& /*unused*/) {
+  return spawn<read_links>(spawn<next_link>(droppable, Word{0}), Word{50});
+}
+
+void run_on_three(Program program) {
+  program.tasks = 50'000;
+  run_seeds(4, {.domains = 3, .shape = {1, 2}, .network = {.latency = 20us}}, program);
+}
+
+TEST(Dropping, DISABLED_NorAfterVeryManyDroppableOnes) { run_on_three(giving<search_after_steps>(0)); }
+TEST(Dropping, DISABLED_NorDoesALazyListThatChangesMachines) { run_on_three(giving<read_a_few_links>(0)); }
+
 TEST(Dropping, WhatATaskSpawnsGoesWithIt) { run_under_faults(20, giving<trials<tail_calls, 5>>(2)); }
 TEST(Dropping, ACoroutineIsDestroyedAndSeesNoError) { run_under_faults(20, giving<trials<retries, 5>>(2)); }
 TEST(Dropping, AnInnerScopeGoesWithTheOuter) { run_under_faults(20, giving<trials<nested, 5>>(2)); }
