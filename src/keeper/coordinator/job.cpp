@@ -304,6 +304,11 @@ void Job::resume_finishing() {
 bool Job::seeks_result() {
   if (!inherited_) return false;
   const Sighting sighting = leadership_.sight_result(record_.life, "");
+  // It cannot be judged yet, and stays set aside meanwhile.
+  if (!sighting.machines.empty() && has_unended_source()) {
+    waiting_ = "its result has been found, and waits for the jobs that it reads";
+    return true;
+  }
   // Once it is wanted, machines no longer report it.
   if (!sighting.machines.empty() &&
       (!found_ || (result_->is_lost() && record_.result.hash != sighting.result.blob.hash))) {
@@ -313,7 +318,6 @@ bool Job::seeks_result() {
   if (found_) {
     look_where_sighted(sighting);
     if (result_->secure()) {
-      if (has_unended_source()) return true;
       Json figures = spent_figures();
       figures["result_files"] = found_->count_files();
       if (const auto objection = found_->objection(result_->at(record_.result.hash).copies(), whereabouts()))
