@@ -186,6 +186,8 @@ std::optional<keeper::Unpacked> read_result_alone(const fs::path& dir, const std
                                                   const fs::path& out) {
   return read_stored_result(dir, job, out, [&](const fs::path& copy) {
     const Json line = keeper::header_of_kept(copy);
+    // Only the catalog knows which results those jobs have now.
+    if (line.contains("sources")) return false;
     const auto mail =
         line.contains("mail") ? std::optional(line["mail"].get<keeper::ResultMail>()) : std::nullopt;
     return has_every_letter(dir) && StoredFiles(dir, copy.stem(), line.at("life")).agree_with(mail);

@@ -17,7 +17,8 @@ namespace troth::cli {
 // One that has a copy of the job's result, and no credentials.
 [[nodiscard]] std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job);
 
-// Whether a sound copy of a result is known to agree with every message and emitted file of its life.
+// Whether a sound copy of a result is known to agree with every message and emitted file of its life,
+// and to rest on no other job.
 using PastTest = std::function<bool(const fs::path& copy)>;
 
 // Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no

@@ -122,6 +122,8 @@ class PastTest(EnvoyCase):
     def test_a_readers_result_is_taken_up_if_its_source_ends_as_before(self) -> None:
         self.find_readers_result_before("monday")
         self.assertEqual(self.wait("b")["result"], "monday")
+        self.troth("down")
+        self.assertEqual(self.troth("result", "b"), "monday\n")
 
     def test_it_is_set_aside_if_its_source_ends_in_another_way(self) -> None:
         self.find_readers_result_before("tuesday")
@@ -131,6 +133,31 @@ class PastTest(EnvoyCase):
         digest = self.find_readers_result()
         self.troth("cancel", "b")
         self.troth("down")
+        self.assertEqual(self.troth("result", f"b@{digest}"), "monday\n")
+
+    def test_it_is_set_aside_for_as_long_as_its_source_has_not_ended(self) -> None:
+        digest = self.find_readers_result()
+        for _ in range(2):
+            self.troth("cancel", passing := self.envoy("reply"))
+            self.troth("delete", passing)
+            eventually("files have been released", lambda: not list(self.folder("m0").glob(f"kept/*/{passing}.*")))
+        self.assertEqual(self.troth("result", f"b@{digest}"), "monday\n")
+
+    def test_a_stopped_cluster_does_not_give_it_once_its_source_has_ended_in_another_way(self) -> None:
+        self.release()
+        self.read_mondays_result(1)
+        digest = self.wait("b")["result_blob"]["hash"]
+        self.go_back()
+        self.troth("hold", "b")
+        self.troth("down")
+        self.bring_back_kept_files()
+        self.troth("up")
+        self.troth("resume", "a")
+        self.tell("a", "load", "tuesday")
+        self.wait("a")
+        eventually("it is listed", lambda: f"b@{digest}" in [each["name"] for each in self.status()["set_aside"]])
+        self.troth("down")
+        self.assert_refused(f"set aside: b@{digest}", "result", "--dir", self.dir, "b")
         self.assertEqual(self.troth("result", f"b@{digest}"), "monday\n")
 
     def test_a_group_does_not_go_on_from_a_source_that_has_ended_in_another_way(self) -> None:
