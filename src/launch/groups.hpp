@@ -19,6 +19,8 @@ namespace troth::launch {
 inline constexpr const char* group_result_file = "bundle";
 
 // A group that the trunk wants run. Its files are in the trunk's result_dir, and several may share `values`.
+// One with no files is for tasks that the trunk will run itself. It is handed back once the earlier attempts'
+// groups that are no longer wanted have stopped.
 struct GroupRequest {
   std::uint64_t serial = 0;  // within the attempt; the most urgent come first
   std::string tasks;

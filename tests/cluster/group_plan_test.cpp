@@ -69,6 +69,10 @@ class Cluster {
     restart_trunk();
   }
 
+  void run_for(Duration time) {
+    for (const Instant end = now + time; now < end;) step();
+  }
+
   // Returns how many seconds the job took.
   double run(const std::function<void()>& disturb = [] {}) {
     const Instant began = now;
@@ -343,6 +347,22 @@ TEST(GroupPlan, WhatIsLeftOfADroppedBatchStartsOnlyOnceThatHasStopped) {
   });
   EXPECT_TRUE(cut.has_value());
   EXPECT_EQ(cluster.doubled, 0);
+}
+
+TEST(GroupPlan, ATrunkRunsItsOwnTasksOnlyOnceUnwantedGroupsHaveStopped) {
+  for (const bool is_new_plan : {false, true}) {
+    Cluster cluster(1, 3, 3, 100s);
+    cluster.run_for(10s);
+    cluster.machines["m1"].hears_every = 3s;
+    if (is_new_plan) cluster.replace_dispatcher();
+    cluster.plan->end_trunk_attempt();
+    cluster.plan->want({{7, {}, 0}});
+    std::map<std::uint64_t, std::string> back;
+    for (int step = 0; step < 100 && (back = cluster.plan->take_handed_back()).empty(); ++step)
+      cluster.run_for(step_time);
+    EXPECT_TRUE(back.contains(7));
+    for (const auto& [name, machine] : cluster.machines) EXPECT_FALSE(machine.report.share.started) << name;
+  }
 }
 
 TEST(GroupPlan, AStarvedGroupChangesPlacesBeforeAnyMachineIsFree) {

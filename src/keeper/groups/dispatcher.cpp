@@ -109,6 +109,10 @@ void Dispatcher::take_requests(const Json& message, const fs::path& folder) {
     std::map<std::string, Blob> values;
     try {
       for (const launch::GroupRequest& each : offered) {
+        if (each.tasks.empty()) {
+          requests.push_back({each.serial, {}, 0});
+          continue;
+        }
         if (!values.contains(each.values))
           values[each.values] = bundles.take(folder / plain_name(each.values));
         requests.push_back({each.serial,

@@ -30,6 +30,10 @@ void GroupPlan::want(const std::vector<Request>& requests) {
   for (const Request& request : requests) shares += request.share;
   std::map<std::string, std::uint32_t> twins;
   for (Request request : requests) {
+    if (request.bundle.tasks.hash.empty()) {
+      own_serials_.push_back(request.serial);
+      continue;
+    }
     request.share /= std::max(shares, 1.0);
     std::uint32_t& twin = twins[request.bundle.key()];
     do {
@@ -42,6 +46,7 @@ void GroupPlan::want(const std::vector<Request>& requests) {
 
 void GroupPlan::end_trunk_attempt() {
   wants_are_stale_ = true;
+  own_serials_.clear();
   for (auto& [key, entry] : wanted_) entry.second.serial = 0;
   for (auto& [id, group] : groups_) group.commits_left = commits_to_keep_result;
 }
@@ -320,7 +325,17 @@ std::map<std::uint64_t, std::string> GroupPlan::take_handed_back() {
     if (wants_are_stale_ || reported_tokens_.contains(each.token)) continue;
     if (const auto wanted = wanted_.extract(key)) requests[wanted.mapped().second.serial] = each.why;
   }
+  if (!own_serials_.empty() && is_sorted_out_ && !runs_unwanted_groups()) {
+    for (const std::uint64_t serial : std::exchange(own_serials_, {}))
+      requests[serial] = "the trunk has been restored, and these tasks form no group there";
+  }
   return requests;
+}
+
+bool GroupPlan::runs_unwanted_groups() const {
+  std::set<std::string> tokens = reported_tokens_;
+  for (const auto& [id, group] : groups_) tokens.erase(group.order.token);
+  return !tokens.empty();
 }
 
 std::map<std::string, std::vector<GroupOrder>> GroupPlan::take_orders() {

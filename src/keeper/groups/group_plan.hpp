@@ -20,7 +20,7 @@ class GroupPlan {
  public:
   struct Request {
     std::uint64_t serial = 0;  // 0 once the attempt that made it is over
-    Bundle bundle;
+    Bundle bundle;             // if empty, see launch::GroupRequest
     double share = 1;
   };
   struct Finished {
@@ -179,6 +179,7 @@ class GroupPlan {
   // group_plan.cpp: what is wanted, and who is given it.
   void adopt(const std::string& machine, const GroupOrder& order, Instant now);
   void sort_out();
+  [[nodiscard]] bool runs_unwanted_groups() const;
   [[nodiscard]] Names find_idle(Instant now);
   [[nodiscard]] bool is_being_stopped(const Group& group) const;
   [[nodiscard]] bool may_start(const Group& group, Instant now) const;
@@ -243,6 +244,7 @@ class GroupPlan {
   bool spans_domains_ = false;  // those are in several failure domains
   std::map<std::string, Group> groups_;
   std::map<std::string, std::pair<std::uint64_t, Request>> wanted_;  // by key, with its turn
+  std::vector<std::uint64_t> own_serials_;                           // of requests with no bundle
   std::uint64_t last_turn_ = 0;
   bool knows_wants_ = false;
   bool is_in_charge_ = false;  // it has begun to give orders

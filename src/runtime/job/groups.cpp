@@ -57,9 +57,12 @@ class Ties {
   boost::unordered_flat_map<const Cell*, std::uint32_t> makers_;
 };
 
-std::vector<std::vector<Task*>> tied_sets(std::span<Task* const> tasks) {
+std::vector<std::vector<Task*>> tied_sets(std::span<Task* const> tasks, bool only_by_large_values = false) {
   boost::disjoint_sets_with_storage<> sets(tasks.size());
-  Ties(tasks).each([&](std::size_t reader, std::size_t maker) { sets.union_set(reader, maker); });
+  Ties(tasks).each([&](std::size_t reader, std::size_t maker) {
+    if (!only_by_large_values || (tasks[maker]->spec.flags & TaskSpec::leads) != 0)
+      sets.union_set(reader, maker);
+  });
   std::vector<std::vector<Task*>> all;
   std::map<std::size_t, std::size_t> positions;
   for (std::size_t index = 0; index < tasks.size(); ++index) {
@@ -99,11 +102,12 @@ bool shares_large_values(std::span<Task* const> set) {
   return false;
 }
 
-// Takes out the stages that form no group.
-std::vector<Task*> take_shared_stages(std::vector<Task*>& tasks) {
+// Takes out the stages that form no group. Those that `may_be_out` do not go with later readers of their
+// small results.
+std::vector<Task*> take_shared_stages(std::vector<Task*>& tasks, bool may_be_out) {
   std::vector<Task*> shared;
   if (std::ranges::none_of(tasks, is_stage)) return shared;
-  for (const std::vector<Task*>& set : tied_sets(tasks)) {
+  for (const std::vector<Task*>& set : tied_sets(tasks, may_be_out)) {
     if (shares_large_values(set)) std::ranges::copy_if(set, std::back_inserter(shared), is_stage);
   }
   const boost::unordered_flat_set<Task*> taken(shared.begin(), shared.end());
@@ -182,8 +186,8 @@ std::vector<Task*> Groups::unoffered_tasks() {
   return tasks;
 }
 
-bool Groups::keep_ready(std::vector<Task*>& tasks) {
-  enum class State : std::uint8_t { ready, waits, stays };
+bool Groups::keep_ready(std::vector<Task*>& tasks, std::vector<Task*>& own) {
+  enum class State : std::uint8_t { ready, waits, stays, may_have_left };
   const Ties ties(tasks);
   bool asked = false;
   std::map<std::vector<Cell*>, State> known;
@@ -196,6 +200,8 @@ bool Groups::keep_ready(std::vector<Task*>& tasks) {
     if (!is_new) return entry->second;
     const Reach reach(flow_, entry->first);
     asked = gathering_.ask(flow_, reach) || asked;
+    // An earlier attempt may have had a larger budget.
+    if (!reach.can_travel() && any_unclaimed()) return entry->second = State::may_have_left;
     // This domain's ledger would not learn that a group had caught an error.
     if (!reach.can_travel() || reach.has_failures()) return entry->second = State::stays;
     return entry->second = reach.missing().empty() ? State::ready : State::waits;
@@ -205,7 +211,8 @@ bool Groups::keep_ready(std::vector<Task*>& tasks) {
   for (std::uint32_t index = 0; index < tasks.size(); ++index) {
     const State state = state_of(tasks[index]);
     if (state == State::stays) staying.push_back(tasks[index]);
-    if (state == State::waits) waiting.push_back(index);
+    if (state == State::may_have_left) own.push_back(tasks[index]);
+    if (state == State::waits || state == State::may_have_left) waiting.push_back(index);
   }
   if (asked || !staying.empty()) {
     gathering_.end_round();
@@ -273,23 +280,24 @@ void Groups::on_quiet() {
   if (has_enough_out(2)) return;
   const std::vector<Task*> withheld = unoffered_tasks();
   std::vector<Task*> ready = withheld;
-  const std::vector<Task*> shared = take_shared_stages(ready);
-  if (!keep_ready(ready)) {
+  std::vector<Task*> own = take_shared_stages(ready, any_unclaimed());
+  if (!keep_ready(ready, own)) {
     planned_at_ = -1;
     return;
   }
   gathering_ = {};
   std::vector<std::vector<Task*>> sets = tied_sets(ready);
   // What they wait for may come only once they have run.
-  if (sets.empty() && out_.empty()) return run_here(shared.empty() ? withheld : shared);
+  if (sets.empty() && out_.empty() && own.empty()) own = withheld;
+  if (any_unclaimed()) return offer(std::move(sets), std::move(own));
   // A group that is alone is as good as the job. After a restore it may be the last of many, and under way.
   const bool is_alone = sets.size() == 1 && last_serial_ == 0 && domain_.attempt.number == 1;
-  is_alone ? run_here(ready) : offer(std::move(sets));
+  is_alone ? run_here(ready) : offer(std::move(sets), {});
   // This ends the quiet.
-  if (!has_given_up_) run_here(shared);
+  if (!has_given_up_) run_here(own);
 }
 
-void Groups::offer(std::vector<std::vector<Task*>> sets) {
+void Groups::offer(std::vector<std::vector<Task*>> sets, std::vector<Task*> own) {
   std::vector<GroupRequest> requests;
   std::map<std::vector<Cell*>, std::string> value_files;
   try {
@@ -297,10 +305,7 @@ void Groups::offer(std::vector<std::vector<Task*>> sets) {
       if (has_enough_out(1)) break;
       Group group{std::move(tasks)};
       requests.push_back(write(group, value_files));
-      tasks_out_ += group.tasks.size();
-      bytes_out_ += group.bytes;
-      for (Task* const task : group.tasks) unoffered_.erase(task);
-      out_.emplace(last_serial_, std::move(group));
+      put_out(std::move(group));
     }
   } catch (const DamagedFile&) {
     has_given_up_ = true;  // only for this attempt, which the store ends
@@ -308,7 +313,18 @@ void Groups::offer(std::vector<std::vector<Task*>> sets) {
   } catch (const std::exception& problem) {
     return give_up(problem.what());
   }
+  if (!own.empty()) {
+    requests.emplace_back().serial = ++last_serial_;
+    put_out({std::move(own)});
+  }
   if (!requests.empty()) host_.offer_groups(requests);
+}
+
+void Groups::put_out(Group group) {
+  tasks_out_ += group.tasks.size();
+  bytes_out_ += group.bytes;
+  for (Task* const task : group.tasks) unoffered_.erase(task);
+  out_.emplace(last_serial_, std::move(group));
 }
 
 void Groups::make_way() {

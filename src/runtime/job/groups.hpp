@@ -58,10 +58,13 @@ class Groups {
   void be_patient();
   [[nodiscard]] std::vector<Task*> unoffered_tasks();
   // Keeps those that could go now. Returns false if some must first run here, or values are on their way.
-  bool keep_ready(std::vector<Task*>& tasks);
+  // Adds to `own` those that cannot go, but may have gone in an earlier attempt.
+  bool keep_ready(std::vector<Task*>& tasks, std::vector<Task*>& own);
   // Whether as many groups are out as may be, if there were `times` as many.
   [[nodiscard]] bool has_enough_out(std::size_t times) const;
-  void offer(std::vector<std::vector<Task*>> sets);
+  // `own` are to run here, once the keeper has stopped every earlier group that is not among `sets`.
+  void offer(std::vector<std::vector<Task*>> sets, std::vector<Task*> own);
+  void put_out(Group group);
   GroupRequest write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files);
   void run_here(std::span<Task* const> tasks);
   // For tasks that could have formed groups, but can wait no longer.

@@ -9,6 +9,9 @@ class BusyTrunkCase(RoundsCase):
         """Returns once the trunk of busy_trunk.cpp has been restored on one machine."""
         self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
         self.up(4, "--memory", "128M", "--grace", 1000)
+        if shape == "large":
+            self.kill_machines("m0")
+            self.succeed("keeper", "--dir", self.folder("m0"), "--detach", "--memory", "256M")
         self.troth("ready", "--machines", 4)
         for chain in ("first", "other", "trunk"):
             (self.scratch / chain).touch()
@@ -25,6 +28,11 @@ class BusyTrunkCase(RoundsCase):
 
     def await_more(self, count: int, prefix: str) -> None:
         self.await_steps(len(self.steps(prefix)) + count, prefix)
+
+    def assert_first_runs_ended_first(self, first_runs: set[int]) -> None:
+        for group in ("other1", "other2"):
+            is_later = [int(step.process) not in first_runs for step in self.steps(group)]
+            self.assertTrue(is_later == sorted(is_later), f"{group} ran twice at once")
 
     def assert_none_began_again(self, job: str) -> None:
         for chain in ("first", "other", "trunk"):
@@ -48,9 +56,7 @@ class BusyTrunkTest(BusyTrunkCase):
         eventually("they have stopped", lambda: not first_runs & set(self.processes()))
         self.end("other", "trunk")
         self.assertIn("droppable", self.wait(job)["groups"]["given_up"])
-        for group in ("other1", "other2"):
-            is_later = [int(step.process) not in first_runs for step in self.steps(group)]
-            self.assertEqual(is_later, sorted(is_later))
+        self.assert_first_runs_ended_first(first_runs)
         steps = self.steps("other")
         last_places = {step.name: place for place, step in enumerate(steps)}
         in_trunk = min(last_places["other1.0"], last_places["other2.0"])
@@ -60,3 +66,22 @@ class BusyTrunkTest(BusyTrunkCase):
 
     def test_arguments_that_share_a_small_buffer_are_the_same_after_a_restore(self) -> None:
         self.assert_none_began_again(self.begin_groups("shared"))
+
+
+class QuietTrunkTest(BusyTrunkCase):
+    def test_stages_that_are_under_way_stay_so_when_a_later_one_forms_no_group(self) -> None:
+        job = self.make_busy("kept")
+        self.end("trunk")
+        self.await_more(600, "other")
+        self.assert_none_began_again(job)
+
+    def test_groups_stop_before_they_run_in_a_trunk_with_a_smaller_budget(self) -> None:
+        job = self.begin_groups("large")
+        first_runs = {int(step.process) for step in self.steps("other")}
+        eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
+        self.kill_machines("m0")
+        for group in ("other1", "other2"):
+            eventually("it runs in the trunk", lambda: len(self.steps(f"{group}.20 ")) > 1)
+        self.end("first", "other", "trunk")
+        self.assertEqual(self.wait(job)["result"], "3")
+        self.assert_first_runs_ended_first(first_runs)
