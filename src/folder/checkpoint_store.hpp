@@ -13,6 +13,7 @@
 #include <set>
 
 #include "control/connection.hpp"
+#include "folder/mail_marks.hpp"
 
 namespace troth::keeper {
 
@@ -32,14 +33,17 @@ struct SavedPart {
   // Not 0 in a salvaged part, which may stand in for the domain's part of that checkpoint. It is never
   // copied.
   std::int64_t base_epoch = 0;
-  std::uint64_t memory_bytes = 0;                  // that loading it takes; 0 if the program does not say
-  std::pair<std::size_t, std::string> messages{};  // see MessageMark
+  std::uint64_t memory_bytes = 0;  // that loading it takes; 0 if the program does not say
+  LetterMark messages{};
+  LetterMark emitted{};
   // Of its files as they were saved, unless an earlier release did that.
   std::map<std::string, std::string> hashes{};
   std::string sources{};  // see digest_of_sources(); "" if an earlier release saved it
+
+  [[nodiscard]] MailMarks marks() const { return {messages, emitted}; }
 };
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
-           memory_bytes, messages, hashes, sources)
+           memory_bytes, messages, emitted, hashes, sources)
 
 // A file that an earlier part has, and a new one needs too, is gone or has another size.
 class DamagedFile : public std::runtime_error {

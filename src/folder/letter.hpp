@@ -5,9 +5,10 @@
 //   post     {letters: [Letter], from, identity}  `from` is the machine that has their blobs, if any does.
 //            `identity` is that of the nodes that emitted them.
 //            The answer is {kept}, {waiting: why} or {objection: why}; or {missing: machine}, to which the
-//            blobs are to be put.
+//            blobs are to be put. With {kept} come {marks} that cover the files, if they were emitted.
 //   letters  {name} or {after: count}, and maybe {at_once}
 //            The answer is {letters: [Letter], count, state, error}, with the last two of the job.
+// Either may have {marks: [MailMarks]}. If the catalog lacks one of those, the answer is only {other_past}.
 #pragma once
 
 #include "control/caller.hpp"

@@ -59,6 +59,9 @@ void MailDesk::take(Job& job, const Json& request, Answer answer) {
   if (const std::string follows = request.value("follows", "");
       !follows.empty() && follows != job.record().submission.origins.value("follows", ""))
     return answer({{"objection", "the job has ended"}});
+  for (const MailMarks& marks : request.value("marks", std::vector<MailMarks>())) {
+    if (!job.mailbox().has(marks)) return answer({{"other_past", true}});
+  }
   Asker asker{.job = job.record().submission.id,
               .life = job.record().life,
               .until = now() + longest_mail_wait,

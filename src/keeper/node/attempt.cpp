@@ -67,7 +67,7 @@ bool outranks(const Verdict& verdict, const Verdict& other) {
 void drop_parts_of_another_past(const Order& order, MailCarrier& carrier, std::vector<SavedPart>& parts) try {
   const std::string sources = digest_of_sources(order.whereabouts);
   std::erase_if(parts, [&](const SavedPart& part) {
-    return (!part.sources.empty() && part.sources != sources) || !carrier.has_messages(part.messages);
+    return (!part.sources.empty() && part.sources != sources) || !carrier.catalog_has(part.marks());
   });
 } catch (const std::exception&) {
   parts.clear();
@@ -191,6 +191,11 @@ void Attempt::follow_layout(const Json& packed) {
 }
 
 void Attempt::start_domains() {
+  for (const SavedPart& part : prepared_->salvaged) seen_mail_->include(part.marks());
+  // The catalog names the trunk's checkpoint, which may be from another job.
+  if (!order_.bundles.empty()) {
+    for (const SavedPart& part : prepared_->parts) seen_mail_->include(part.marks());
+  }
   const auto launcher = std::make_shared<Launcher>(machine_, order_, layout_, prepared_);
   for (std::size_t local = 0; local < domains_.size(); ++local) start_domain(launcher, local);
 }
@@ -356,11 +361,11 @@ void Attempt::on_mail(const Domain& domain, const Json& message) {
     if (asker.process) asker.process->send(answer);
   };
   if (!mail_) {
-    mail_.emplace(
-        machine_,
-        MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_, over_},
-        AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this),
-                            std::bind_front(&Attempt::clear_to_leave, this)});
+    mail_.emplace(machine_,
+                  MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_,
+                                      over_, seen_mail_},
+                  AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this),
+                                      std::bind_front(&Attempt::clear_to_leave, this)});
   }
   if (!spoiled()) mail_->take(domain.slot.domain, message.at("requests"));
 }

@@ -128,6 +128,7 @@ class Attempt {
   Lifetime lifetime_;
   std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
   std::optional<CheckpointCopier> copier_;
+  const std::shared_ptr<SeenMail> seen_mail_ = std::make_shared<SeenMail>();
   std::optional<AttemptMail> mail_;
   Sampler sampler_;
   SharedInputWatch shared_inputs_{machine_.loop, order_};

@@ -65,12 +65,10 @@ SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
                  .manifest = message.at("manifest"),
                  .memory_bytes = message.value("memory_bytes", std::uint64_t{0})};
   for (const Json& name : message.at("files")) part.files[name] = 0;
-  if (mail_) part.messages = mail_->mark();
+  const MailMarks marks = seen_mail_->marks();
+  part.messages = marks.sent;
+  part.emitted = marks.emitted;
   part.sources = digest_of_sources(order_.whereabouts);
-  if (order_.bundles.empty()) return part;  // what it has restored is in the catalog by its first commit
-  for (const std::vector<SavedPart>* const restored : {&prepared_->parts, &prepared_->salvaged}) {
-    for (const SavedPart& earlier : *restored) part.messages = std::max(part.messages, earlier.messages);
-  }
   return part;
 }
 

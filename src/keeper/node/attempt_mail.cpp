@@ -58,19 +58,23 @@ void AttemptMail::fetch_next() {
 
 void AttemptMail::watch() {
   if (unsent_.empty() || std::exchange(is_watching_, true)) return;
-  in_background([carrier = carrier_, seen = sent_.size(),
-                 then = lifetime_.bind([this](const Json& answer) { on_messages(answer); })] {
-    if (const std::optional<Json> answer = carrier->await_messages(seen)) then(*answer);
-  });
+  lifetime_.offload([carrier = carrier_, seen = sent_.size()] { return carrier->await_messages(seen); },
+                    [this](const std::optional<Json>& answer) {
+                      if (answer) on_messages(*answer);
+                    },
+                    [this](const std::string& error) {
+                      events_.complain({Trouble::unfit, error});
+                    });
 }
 
 void AttemptMail::on_messages(const Json& answer) {
   for (const Letter& letter : answer.at("letters").get<std::vector<Letter>>()) {
     sent_[letter.name] = letter;
-    extend_mark(mark_, letter);
+    mark_ = extend_mark(mark_, letter.blob);
     while (const auto asked = unsent_.extract(letter.name))
       fetches_.emplace_back(asked.mapped()).letter = letter;
   }
+  seen_->include({.sent = mark_});
   std::erase_if(untold_, [this](const Errand& each) { return sent_.contains(each.letter.name); });
   if (answer.at("count") <= sent_.size()) tell("mail_unsent", std::exchange(untold_, {}));
   is_watching_ = false;

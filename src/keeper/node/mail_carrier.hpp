@@ -2,7 +2,10 @@
 // of coordinator until the attempt is over. Any thread may make them.
 #pragma once
 
+#include <mutex>
+
 #include "folder/letter.hpp"
+#include "folder/mail_marks.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/node/launcher.hpp"
 
@@ -15,11 +18,25 @@ struct Errand {
   Letter letter;
 };
 
-// A count of a job's first messages, and their digest. The catalog names neither a group's checkpoint nor a
-// salvaged part, and may go back to before a message that they hold. So each has the mark of those that it
-// may.
-using MessageMark = std::pair<std::size_t, std::string>;
-void extend_mark(MessageMark& mark, const Letter& next);
+// The marks of all that an attempt has restored, been told or emitted on this machine. For any thread.
+class SeenMail {
+ public:
+  void include(const MailMarks& more) {
+    const std::lock_guard lock(mutex_);
+    marks_.include(more);
+  }
+  [[nodiscard]] MailMarks marks() const {
+    const std::lock_guard lock(mutex_);
+    return marks_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  MailMarks marks_;
+};
+
+// A "letters" request that asks only whether the catalog has those.
+[[nodiscard]] Json question_about(const std::vector<MailMarks>& marks);
 
 class MailCarrier {
  public:
@@ -29,6 +46,7 @@ class MailCarrier {
     std::string identity;                // of the nodes
     std::shared_ptr<Prepared> prepared;  // has their folder
     std::shared_ptr<const std::atomic<bool>> over;
+    std::shared_ptr<SeenMail> seen = std::make_shared<SeenMail>();  // a call fails if the catalog lacks it
   };
 
   MailCarrier(Machine& machine, Charge charge) : machine_(machine), charge_(std::move(charge)) {}
@@ -37,13 +55,16 @@ class MailCarrier {
   [[nodiscard]] Verdict emit(std::vector<Errand> files, const std::function<void(std::string)>& on_wait);
   [[nodiscard]] Verdict fetch(Errand message);
   // The coordinator's answer for the messages after the first `seen`. None once the attempt is over.
+  // May throw.
   [[nodiscard]] std::optional<Json> await_messages(std::size_t seen);
   // These two are of all the job's attempts, and throw once this one is over.
-  [[nodiscard]] bool has_messages(const MessageMark& mark);
+  [[nodiscard]] bool catalog_has(const MailMarks& marks);
   [[nodiscard]] ResultMail list_all();
 
  private:
   [[nodiscard]] std::optional<Json> ask_coordinator(const std::string& type, Json request);
+  // The same, but throws if the catalog lacks what the attempt has seen.
+  [[nodiscard]] std::optional<Json> ask_in_own_past(const std::string& type, Json request);
   [[nodiscard]] fs::path envelope_of(const Errand& errand) const;
   [[nodiscard]] Blob take_into_cache(const Errand& file) const;
   [[nodiscard]] bool fill_envelope(const Errand& message) const;
