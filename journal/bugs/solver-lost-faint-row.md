@@ -8,7 +8,10 @@
 
 **Fix.** A correction is at least any row's residual over that row's norm. `row_check.hpp` rejects one that is 30 times smaller, if the rows differ by 2^20 or more, and the matrix is then [evened](solver-uneven-lines.md). The probes' first residuals give the rows' norms.
 
-**What it does not prove.** That bound is from below, so a loss within its margin would pass. Of 9,500 drawn uneven systems, 8 were wrong before and none is now. None that was solved is refused.
+Of 9,500 drawn uneven systems, 8 were wrong before and none is now. None that was solved is refused.
+
+**Still open.** That bound is from below, and says little if the columns are uneven too, since a row's norm is then another unknown's. A later tester found one wrong adjoint in 2,100 such systems: -145.6 for 2.9e-5, with an error of 4.8e-5.
+A fix would bound the rounding of each substitution, or even every uneven matrix first, which refuses some that are solved today. Neither was built. The test is in `tests/open/test_uneven.py`.
 
 **Test.** `test_a_faint_row_is_not_lost_in_the_rounding_of_a_huge_one` in `declared_test.py`.
 

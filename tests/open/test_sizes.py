@@ -1,6 +1,7 @@
 """Clusters that are large or old."""
 
 import os
+import pathlib
 
 from bugs import TRIGGER, BugTest, within
 from harness import eventually
@@ -36,3 +37,14 @@ class SizeTest(BugTest):
             self.assertTrue(any(within(60, lambda: self.job(job)["mail_is_safe"]) for _ in range(15)))
         self.troth("up")
         self.assertTrue(within(70, lambda: kept(away) < 100), "its old copies stay")
+
+    def test_a_job_costs_no_more_for_the_files_of_an_ended_one(self) -> None:
+        def traffic() -> int:
+            return int(pathlib.Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
+
+        self.up(2)
+        self.assertEqual(self.begin("wait", self.launch("pen_pal", "flood", 8000 if TRIGGER else 10, 10)).wait(), 0)
+        before = traffic()
+        for _ in range(3):
+            self.troth("delete", self.wait(self.submit())["id"])
+        self.assertFalse(within(10, lambda: traffic() - before > 1 << 20), "every file is listed again")
