@@ -21,10 +21,14 @@
 
 **What failed.** To note the absence of a link's target at `symlink` or `readlink` would refuse each job whose static tool writes through such a link. It is noted only when a call fails.
 A job that had listed /proc, as `ps` does, was already refused for each new process. Such listings are no longer compared.
+A model testing this fix found that `rmdir` then excused whatever came below that name. It now excuses only the name's absence, as `mkfifo` does.
+It also found that a listed library could go unseen, and that jobs were refused for listing their own checkpoints or Java's files in `/tmp/hsperfdata_*`. Those are mended too; the last was checked only with that model's script.
 
-**Left.** Each has an open test in tests/open/test_tools.py.
+**Left.** Each row has an open test of its first case, in tests/open/test_tools.py.
 
 | Old answer | Why |
 |---|---|
 | What `execlp` finds, a static tool that `execl`, `execle` or `fexecve` starts, `wordexp`, and braces or `~` in a pattern | The `execl` family takes any number of arguments, so the watcher's way of passing a call on does not serve. The others were not tried. |
 | A new folder named `troth-*` in a listed folder | A Slurm job's own is `troth-JOB`, so no pattern tells it from the user's |
+| A link below the job's own link to a folder leads elsewhere, as in `ln -s DATA all; cat all/current/seed`; a listed folder was swapped for one that was filled during a run | Only the given path and the real one are noted, and a folder's identity is not. No fix was tried. |
+| A file has gone that the job only saw to exist, as a match of `*/x`; a folder or link has gone that it listed or entered; a tool earlier in `PATH` was made executable | Presence and modes are not noted, and a folder that has gone may have been the allocation's own. No fix was tried. |

@@ -39,6 +39,7 @@ struct FileNote {
     appendable,  // writable, through a descriptor that can only write
     alias,       // the path is followed by a zero, and where it led
     names,       // a listed folder's path is followed by some of its names, each after a zero
+    passing,     // a folder that the job has removed, or a pipe that it has made
   };
 
   Kind kind = Kind::read;

@@ -59,6 +59,23 @@ class NamesTest(IndirectCase):
         with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=self.scratch):
             self.assertEqual(self.finish(), ("1", True))
 
+    def test_a_file_below_a_folder_that_the_job_has_removed(self) -> None:
+        (self.data / "own").mkdir()
+        self.use("rmdir $DATA/own; cat $DATA/own/more; echo 1")
+        self.preempt()
+        self.fill("own/more")
+        self.assert_refused("own/more is new")
+
+    def test_a_listed_library_that_has_gone(self) -> None:
+        self.fill("plugins/b.so")
+        self.assert_counts("ls $DATA/plugins", self.moving("plugins/b.so", "b.so"), "plugins/b.so is missing")
+
+    def test_the_jobs_checkpoints_and_pipes_may_come_and_go(self) -> None:
+        self.use(f"mkfifo $DATA/pipe; find $DATA {self.scratch}/saved >/dev/null; echo 1")
+        self.preempt()
+        (self.data / "pipe").unlink()
+        self.assertEqual(self.finish(), ("1", True))
+
     def test_a_name_may_go_during_a_run(self) -> None:
         self.fill("scratch")
         self.use("ls $DATA >/dev/null; env -i rm -f $DATA/scratch; echo 1")

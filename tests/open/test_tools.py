@@ -115,6 +115,25 @@ class WatchedToolTest(ToolCase):
         self.use("ls $DATA | wc -l")
         self.assert_told_of("troth-2/case" if TRIGGER else "other-2/case")
 
+    def test_a_resumed_job_does_not_answer_for_a_link_below_its_own_link(self) -> None:
+        for word in ("monday", "tuesday"):
+            (self.data / word).write_text(word)
+        self.seed.symlink_to("monday")
+        self.use("ln -s $DATA all; cat all/seed" if TRIGGER else "ln -s $DATA/seed .; cat seed")
+        self.preempt()
+        self.seed.unlink()
+        self.seed.symlink_to("tuesday")
+        output = self.allocate().communicate(timeout=PATIENCE_SECONDS)[0]
+        self.assertFalse("monday" in output, "it gave the old answer")
+
+    def test_a_resumed_job_does_not_answer_for_a_match_that_has_gone(self) -> None:
+        self.seed.write_text("monday")
+        self.use(f"test -e $DATA/seed && {'echo monday' if TRIGGER else 'cat $DATA/seed'}")
+        self.preempt()
+        self.seed.unlink()
+        output = self.allocate().communicate(timeout=PATIENCE_SECONDS)[0]
+        self.assertFalse("monday" in output, "it gave the old answer")
+
     def test_a_kill_just_after_an_update_in_place_keeps_no_job_from_resuming(self) -> None:
         os.mkfifo(self.data / "go")
         os.mkfifo(self.data / "done")

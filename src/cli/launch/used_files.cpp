@@ -124,12 +124,20 @@ struct UsedFiles {
            may_have_changed(path) || !replaced_part_of(path).empty();
   }
 
+  // A file that was read is compared by itself, but a library may be found elsewhere.
+  [[nodiscard]] bool may_leave_listing(const fs::path& path) {
+    if (others[Kind::passing].contains(resolved(path))) return true;
+    if (!launch::has_name_of_library(path.native())) return knows_of(path);
+    return may_have_changed(path) || !replaced_part_of(path).empty();
+  }
+
   // No checkpoint rests on what a host read after its last.
   void add_host(std::string_view notes) {
     std::vector<std::pair<std::string_view, FileNote>> unsaved;
     launch::each_file_note(notes, [&](const FileNote& note, std::string_view path) {
-      if (std::ranges::count(std::array{Kind::changed, Kind::writable, Kind::appendable, Kind::seen},
-                             note.kind) != 0) {
+      if (std::ranges::count(
+              std::array{Kind::changed, Kind::writable, Kind::appendable, Kind::seen, Kind::passing},
+              note.kind) != 0) {
         others[note.kind].insert(resolved(path));
       } else if (note.kind == Kind::replaced) {
         others[note.kind].insert(own_name(path));
@@ -160,7 +168,7 @@ struct UsedFiles {
   std::set<std::string> names_due(const fs::path& folder, const fs::path& copy) {
     std::set<std::string> due = names[folder];
     std::erase_if(due, [&](const std::string& name) {
-      return time_of_change(copy / name) == 0 && knows_of(folder / name);
+      return time_of_change(copy / name) == 0 && may_leave_listing(folder / name);
     });
     for (const fs::path& path : keeper::list_folder(copy)) {
       if (!due.contains(path.filename()) && knows_of(folder / path.filename())) due.insert(path.filename());
@@ -248,7 +256,9 @@ std::set<fs::path> compared_listings(UsedFiles& used) {
   std::erase_if(folders, [&](const fs::path& folder) {
     const fs::path real = resolved(folder);
     const auto is_in = [&](const char* top) { return (real / "").native().starts_with(top); };
-    return busy.contains(real) || is_in("/proc/") || is_in("/sys/") ||
+    const bool has_checkpoints =
+        real.native().find(fmt::format("/troth-{}-", ::geteuid())) != std::string::npos;
+    return has_checkpoints || busy.contains(real) || is_in("/proc/") || is_in("/sys/") ||
            (is_in("/dev/") && !is_in("/dev/shm/"));
   });
   return folders;
@@ -271,7 +281,7 @@ std::set<fs::path> names_that_have_gone(UsedFiles& used) {
     for (const fs::path& path : keeper::list_folder(folder)) names.erase(path.filename());
     for (const std::string& name : names) {
       const fs::path path = folder / name;
-      if (time_of_change(path) == 0 && !comes_and_goes(path, true) && !used.knows_of(path))
+      if (time_of_change(path) == 0 && !comes_and_goes(path, true) && !used.may_leave_listing(path))
         found.insert(path);
     }
   }

@@ -37,6 +37,7 @@ enum class Act : std::uint8_t {
   makes_folder,
   makes_unique_folder,
   makes_link,
+  lets_pass,
   replaces,
   links,
   renames
@@ -98,7 +99,9 @@ constexpr std::array watched_calls{Call{"open", Act::opens},
                                    Call{"symlinkat", Act::makes_link, 2, true},
                                    Call{"truncate", Act::truncates},
                                    Call{"remove", Act::replaces},
-                                   Call{"rmdir", Act::replaces},
+                                   Call{"rmdir", Act::lets_pass},
+                                   Call{"mkfifo", Act::lets_pass},
+                                   Call{"mkfifoat", Act::lets_pass, 1, true},
                                    Call{"unlink", Act::replaces},
                                    Call{"unlinkat", Act::replaces, 1, true},
                                    Call{"rename", Act::renames},
@@ -190,6 +193,9 @@ void note_outcome(const Arguments& given, Word result, int error) {
     case Act::makes_folder:
     case Act::makes_unique_folder:
       if (act == Act::makes_folder ? number == 0 : result != 0) note_new_folder(folder, path);
+      return;
+    case Act::lets_pass:
+      if (number == 0) note_passing(folder, path);
       return;
     case Act::makes_link:
       if (number == 0) note_new_link(folder, path);

@@ -206,7 +206,7 @@ struct Entry {
     };
     return !is_in(run_folder) &&
            std::ranges::none_of(std::array{"/proc/", "/sys/", "/etc/", "/run/", "/var/run/", "/dev/fd/",
-                                           "/dev/std", "/lib64/ld-linux"},
+                                           "/dev/std", "/lib64/ld-linux", "/tmp/hsperfdata_"},
                                 is_in);
   }
 
@@ -536,6 +536,8 @@ void note_presence(int folder, const char* path) {
 void note_change(int folder, const char* path) { note_name(folder, path, Kind::changed); }
 
 void note_replacement(int folder, const char* path) { note_name(folder, path, Kind::replaced); }
+
+void note_passing(int folder, const char* path) { note_name(folder, path, Kind::passing); }
 
 void note_new_folder(int folder, const char* path) { note_name(folder, path, Kind::seen); }
 

@@ -33,6 +33,8 @@ void note_change(int folder, const char* path);
 void note_replacement(int folder, const char* path);
 void note_new_link(int folder, const char* path);
 void note_new_folder(int folder, const char* path);
+// That name may be missing later, but whatever comes in its place counts.
+void note_passing(int folder, const char* path);
 
 // These may be called in any job. The last must be before each checkpoint.
 void note_loaded_code(const char* path);
