@@ -35,7 +35,8 @@ future<void> emit(const std::string& name, const future<T>& contents,
   } else {
     static_assert(detail::is_a<T, std::vector> || std::is_same_v<T, std::string>,
                   "troth: emit takes a buffer, a std::vector or a std::string, or a future of one");
-    return troth::emit(name, troth::spawn<detail::buffer_of<T>>(contents, where), where);
+    constexpr hints prompt{.manner = detail::Manner::prompt};
+    return troth::emit(name, troth::spawn<detail::buffer_of<T>>(prompt, contents, where), where);
   }
 }
 

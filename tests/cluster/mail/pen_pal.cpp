@@ -5,6 +5,7 @@
 //        pen_pal chorus COUNT      groups emit in-K as out-K
 //        pen_pal write NAME TEXT...  emits each pair; the result has the file "result"
 //        pen_pal lapse COUNT       groups emit out-K and drop the future, but the contents of out-1 fail
+//        pen_pal busy FILE         emits a string as out-0, and always has a next task until FILE exists
 //        pen_pal maybe             a droppable task emits
 //        pen_pal sum               adds the doubles of the message "terms"
 #include <filesystem>
@@ -70,6 +71,11 @@ troth::report sum(const troth::buffer<double>& terms) {
   return saying(static_cast<Count>(std::reduce(terms.begin(), terms.end())));
 }
 
+troth::future<troth::report> keep_busy(const std::string& file) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  return std::filesystem::exists(file) ? troth::ready(saying(1)) : troth::spawn<keep_busy>(file);
+}
+
 troth::future<troth::report> in_groups(const std::vector<std::string>& words) {
   std::vector<troth::future<void>> files;
   for (Count index = 0, count = std::stoull(words.at(1)); index < count; ++index) {
@@ -90,6 +96,10 @@ troth::future<troth::report> root(const std::vector<std::string>& words) {
   if (mode == "sweep" || mode == "chorus" || mode == "lapse") return in_groups(words);
   if (mode == "maybe")
     return troth::spawn<after_all>(std::vector{troth::spawn<repeat>({.droppable = true}, Count{0})});
+  if (mode == "busy") {
+    troth::emit(out(0), out(0));
+    return troth::spawn<keep_busy>(words.at(1));
+  }
   if (mode == "write") {
     for (std::size_t next = 1; next < words.size(); next += 2) troth::emit(words[next], words.at(next + 1));
     return troth::ready(troth::report{"written", {{"result", Bytes()}}});

@@ -99,6 +99,11 @@ class DirectTest(MailCase):
         self.assertEqual(run.communicate(timeout=PATIENCE_SECONDS), ("4\n", ""))
         self.assertEqual(self.written(), self.echoes())
 
+    def test_a_string_is_emitted_although_the_only_worker_always_has_a_next_task(self) -> None:
+        run = self.direct("busy", self.out / "out-0", TROTH_WORKERS=1)
+        self.addCleanup(run.kill)
+        self.assertEqual(run.communicate(timeout=PATIENCE_SECONDS), ("1\n", ""))
+
     def test_a_message_that_nobody_reads_is_not_waited_for(self) -> None:
         for index in range(3):
             (self.scratch / f"in-{index}").write_bytes(b"ab")
