@@ -36,7 +36,7 @@ Attempt::Addresses JobGroups::addresses() const {
 
 void JobGroups::follow_board() {
   if (!hand_ && !dispatcher_) return;
-  const Order now = order();
+  Order now = order();
   const std::optional<Crew> machines = crew(now);
   const bool has_groups = now.is_trunk && now.life == life_;
   if (hand_ && (!has_groups || (machines && !machines->boots.contains(machine_.self.name)))) {
@@ -46,6 +46,10 @@ void JobGroups::follow_board() {
   if (hand_ && now.working > 0) hand_->follow_root(now.machines.front());
   if (!has_groups || (now.working > 0 && now.machines.front() != machine_.self.name)) dispatcher_.reset();
   if (!dispatcher_) return;
+  // An order that only moves a checkpoint has the next attempt's number. That one's root may be elsewhere,
+  // and the crew must rank its dispatcher above this one.
+  if (now.working > 0) led_attempt_ = now.attempt;
+  now.attempt = led_attempt_;
   dispatcher_->follow(now, signal());
   if (machines) dispatcher_->follow(*machines);
 }
@@ -73,6 +77,7 @@ void JobGroups::on_requests(const Json& message, const fs::path& folder) {
   if (!dispatcher_ || dispatcher_->identity() != identity) {
     const Order now = order();
     life_ = now.life;
+    led_attempt_ = now.attempt;
     dispatcher_.reset();
     dispatcher_ = std::make_unique<Dispatcher>(machine_, now, identity, addresses(), trunk_);
     follow_board();

@@ -55,6 +55,7 @@ class JobGroups {
   const std::function<Attempt*()> trunk_;
   const Action on_share_;
   std::string life_;
+  std::uint32_t led_attempt_ = 0;  // the trunk's latest whose root is known to be here
   std::unique_ptr<Hand> hand_;
   std::unique_ptr<Dispatcher> dispatcher_;
   // The trunk's requests, while a new dispatcher is yet to hear of the checkpoints outside its crew.
