@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "keeper/ask_coordinator.hpp"
 #include "launch/groups.hpp"
 
 namespace troth::keeper {
@@ -137,10 +138,35 @@ void Dispatcher::advance() {
   plan_.advance(began);
   rests_until_ = now() + std::min<Duration>(rest_after_planning * (now() - began), tick_period);
   if (!plan_.failure().empty()) return fail(plan_.failure());
+  check_mail();
   answer_trunk();
   send_orders();
   std::ranges::move(plan_.take_finished(), std::back_inserter(unfetched_));
   fetch_results();
+}
+
+// With no answer a group runs again, which is always right.
+void Dispatcher::check_mail() {
+  auto doubts = plan_.take_doubts();
+  if (doubts.empty()) return;
+  const auto then = lifetime_.bind([this, token = order_.token](const std::string& id, bool is_there) {
+    if (token != order_.token) return;
+    if (!is_there)
+      log_line(
+          fmt::format("job {}: a group runs again, since the catalog lacks its mail", order_.submission.id));
+    plan_.note_mail(id, is_there);
+    request_advance();
+  });
+  in_background([&machine = machine_, job = Json{{"job", order_.submission.id}, {"life", order_.life}},
+                 doubts = std::move(doubts), then] {
+    for (const auto& [id, marks] : doubts) {
+      Json question = question_about(marks);
+      question.update(job);
+      Json answer;
+      run_logged([&] { answer = ask_coordinator(machine, "letters", question); });
+      then(id, answer.contains("letters"));
+    }
+  });
 }
 
 // A final cut might or might not have a result that came during it.
@@ -152,8 +178,10 @@ void Dispatcher::answer_trunk() {
     message["type"] = "group_returned";
     trunk->tell_root(message);
   };
-  for (const GroupPlan::Answer& answer : plan_.take_answers())
+  for (const GroupPlan::Answer& answer : plan_.take_answers()) {
+    for (const MailMarks& marks : answer.marks) trunk->seen_mail().include(marks);
     tell({answer.serials, folder_.path_of(answer.result)});
+  }
   for (const auto& [serial, why] : plan_.take_handed_back()) {
     log_line(fmt::format("job {}: a group goes back to the trunk: {}", order_.submission.id, why));
     tell({{serial}, ""});

@@ -283,6 +283,7 @@ void Hand::send_report(bool is_routine) {
     report.share.figures = share_.figures;
     if (share_.verdict.trouble != Trouble::none) report.share.verdict = share_.verdict;
     report.tally = attempt_->tally();
+    report.marks = attempt_->seen_mail().marks();
   }
   const bool is_first = !std::exchange(has_told_orders_, true);
   if (is_first) {

@@ -53,6 +53,7 @@ class Attempt {
   }
 
   [[nodiscard]] const Share& share() const { return share_; }
+  [[nodiscard]] SeenMail& seen_mail() { return *seen_mail_; }
   [[nodiscard]] Tally tally() const;
   void add_to(Activity& activity) const;
 

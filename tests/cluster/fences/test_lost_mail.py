@@ -71,6 +71,16 @@ class RunningTest(HeraldCase):
     def test_a_group_emits_nothing_from_a_message_that_the_catalog_has_lost(self) -> None:
         self.assert_ends_with(self.go_back_at_the_gate("read", "wait", "emit"), "tuesday", {"word": "tuesday"})
 
+    def test_nor_does_its_result_count(self) -> None:
+        self.assert_ends_with(self.go_back_at_the_gate("read", "wait"), "tuesday", {})
+
+    def test_a_file_that_the_catalog_has_lost_is_emitted_again(self) -> None:
+        self.assert_ends_with(self.go_back_at_the_gate("read", "emit", "wait"), "tuesday", {"word": "tuesday"})
+
+    def test_a_group_that_had_ended_runs_again(self) -> None:
+        job = self.go_back_at_the_gate("read", "end", "wait", checkpoint_ms=3_600_000)
+        self.assert_ends_with(job, "tuesday", {})
+
 
 if __name__ == "__main__":
     isolate()
