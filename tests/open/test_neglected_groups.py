@@ -54,3 +54,15 @@ class NeglectTest(BusyTrunkCase):
 
     def test_a_running_group_outlasts_a_restore_if_its_arguments_share_another_machines_buffer(self) -> None:
         self.assert_none_began_again(self.begin_groups("remote" if TRIGGER else "marked"))
+
+    def test_the_tasks_of_a_group_whose_result_is_given_again_do_not_count_as_rerun(self) -> None:
+        job = self.begin_groups("marked")
+        self.await_steps(300, "first")
+        self.end("trunk", "first")
+        self.await_steps(8, "trunk")
+        self.await_more(200, "other")
+        if TRIGGER:
+            os.kill(int(self.steps("trunk")[0].process), signal.SIGKILL)
+            self.await_steps(16, "trunk")
+        self.end("other")
+        self.assertLess(self.wait(job)["tasks_rerun"], self.repeats() + 100, "they were counted")
