@@ -62,3 +62,14 @@ Commit 0f3851fe was timed in the same way, with seed 77123. Each H-LU gave the c
 | `troth-bem --seafloor 50000`, s | 0.49, 0.46, 0.45 | 0.46, 0.47, 0.47 |
 
 The H-LU opens no files, so this does not show what the watcher costs a job that opens many.
+
+## The main job
+
+Commit 4514bde1 was timed in the same way, with seed 60311. Each H-LU gave the checker's digest, and `troth-bem` one digest.
+
+| | 180993d5 | 4514bde1 |
+|---|---|---|
+| `troth-hlu --profile tidewell` under `troth run` on one machine, s | 276.4, 269.7, 269.8 | 269.2, 271.3, 269.5 |
+| `troth-bem --seafloor 60000`, s | 0.56, 0.59, 0.59 | 0.55, 0.53, 0.52 |
+
+The main job was not timed on several machines, or under faults.

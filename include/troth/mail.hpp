@@ -20,6 +20,8 @@ buffer<typename Elements::value_type> buffer_of(const Elements& elements) {
   return copy;
 }
 
+inline constexpr hints prompt_copy{.manner = Manner::prompt};
+
 }  // namespace detail
 
 // Makes the bytes of a buffer, vector or string a file of the job, as soon as they are set. The future is set
@@ -35,8 +37,7 @@ future<void> emit(const std::string& name, const future<T>& contents,
   } else {
     static_assert(detail::is_a<T, std::vector> || std::is_same_v<T, std::string>,
                   "troth: emit takes a buffer, a std::vector or a std::string, or a future of one");
-    constexpr hints prompt{.manner = detail::Manner::prompt};
-    return troth::emit(name, troth::spawn<detail::buffer_of<T>>(prompt, contents, where), where);
+    return troth::emit(name, troth::spawn<detail::buffer_of<T>>(detail::prompt_copy, contents, where), where);
   }
 }
 
