@@ -5,7 +5,7 @@ import subprocess
 import unittest
 
 from harness import eventually
-from isolation import isolate
+from isolation import isolate, shell
 from sweeps import SweepCase
 from test_isolated import IsolatedCase
 
@@ -60,6 +60,38 @@ class CutCrewTest(CutCrewCase):
         eventually("its groups end", lambda: self.job(job)["groups"]["left"] == 0)
         self.heal()
         self.assertEqual(self.wait(job)["result"], "3")
+
+    def test_a_new_root_is_obeyed_by_a_machine_that_the_last_dismissed_while_the_checkpoint_moved(self) -> None:
+        self.up_apart(6)
+        job = self.sweep(groups=6, steps=1000000, tables=30)
+        eventually("it narrows", lambda: (self.job(job)["groups"] or {})["trunk_machines"] == 1)
+        for _ in range(3):  # each uses up seats, so that a new dispatcher's numbers are far behind
+            self.troth("hold", job)
+            self.troth("resume", job)
+            self.await_steps(len(self.steps("group")) + 300, "group")
+
+        def find_holders() -> list[str]:
+            files = {name: (self.folder(name) / "checkpoints").rglob("*") for name in self.names}
+            large = [name for name in self.names if sum(file.stat().st_size for file in files[name]) > 25e6]
+            return large if len(large) == 2 else []
+
+        holders = eventually("two have the trunk's checkpoint", find_holders)
+        rest = [name for name in self.names if name not in holders]
+        far = [name for name in self.bystanders() if name in rest][-1]
+        root = self.root()
+        for name in rest:
+            shell(f"tc qdisc add dev to-{name} root tbf rate 13mbit burst 64k latency 30ms")  # it moves for 20 s
+        self.mute([root], [far])
+        self.mute([far], [root])
+        self.begin("retire", *holders)
+        eventually("it moves", lambda: "bringing" in self.job(job)["waiting"])
+        eventually("it has moved", lambda: "bringing" not in self.job(job)["waiting"])
+        self.heal()
+        for name in rest:
+            shell(f"tc qdisc delete dev to-{name} root")
+        saved = eventually("it is listed", lambda: self.job(job)["groups"])["checkpoints"]
+        eventually("its groups commit", lambda: self.job(job)["groups"]["checkpoints"] > saved + 20)
+        eventually("each machine that stays has one", lambda: self.job(job)["groups"]["running"] >= len(rest))
 
 
 if __name__ == "__main__":
