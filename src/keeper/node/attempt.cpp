@@ -561,16 +561,18 @@ void Attempt::check_here(const AttemptAudit::Then& then) {
       if (answer.contains("silent")) return then(std::nullopt);
       std::ranges::move(answer.value("libraries", launch::LibraryCopies()), std::back_inserter(libraries));
     }
-    audit(Occasion::checkpoint, [=] { then(is_in_doubt() ? AttemptAudit::Outcome() : libraries); });
+    const Audited found{std::move(libraries), {seen_mail_->marks().sent}};
+    audit(Occasion::checkpoint, [=] { then(is_in_doubt() ? AttemptAudit::Outcome() : found); });
   };
   ask({{"libraries", true}, {"promises", Json::array()}}, usual_timeout, lifetime_.bind(on_answers));
 }
 
 void Attempt::clear_to_leave(std::function<void(const launch::LibraryCopies&)> then) {
-  audit_of_all_.await_all([this, then = std::move(then)](const launch::LibraryCopies& libraries) {
-    if (const std::string conflict = launch::library_conflict(libraries); !conflict.empty())
+  audit_of_all_.await_all([this, then = std::move(then)](const Audited& all) {
+    if (const std::string conflict = launch::library_conflict(all.libraries); !conflict.empty())
       return complain({Trouble::failed, conflict});
-    if (!salvage_) then(libraries);
+    seen_mail_->note_others(all.messages);
+    if (!salvage_) then(all.libraries);
   });
 }
 

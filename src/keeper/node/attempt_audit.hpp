@@ -4,15 +4,24 @@
 // round. For the loop's thread only.
 #pragma once
 
+#include <set>
+
+#include "folder/mail_marks.hpp"
 #include "keeper/machine.hpp"
 #include "launch/library_copies.hpp"
 
 namespace troth::keeper {
 
+struct Audited {
+  launch::LibraryCopies libraries{};
+  std::set<LetterMark> messages{};  // that each machine has been told of
+};
+TROTH_JSON(Audited, libraries, messages)
+
 class AttemptAudit {
  public:
   // None if some machine is not sound, or has not answered.
-  using Outcome = std::optional<launch::LibraryCopies>;
+  using Outcome = std::optional<Audited>;
   using Then = std::function<void(const Outcome&)>;
   using Check = std::function<void(const Then&)>;
 
@@ -27,10 +36,10 @@ class AttemptAudit {
 
   // Calls back, in order, once all the machines have passed an audit that began after this call. A machine
   // that fails one has the attempt stopped.
-  void await_all(std::function<void(const launch::LibraryCopies&)> then);
+  void await_all(std::function<void(const Audited&)> then);
 
-  // From a server thread: the request "audit" {token}, for this machine and those below it. The answer has
-  // "libraries" if all have passed.
+  // From a server thread: the request "audit" {token}, for this machine and those below it. The answer is
+  // an Audited if all have passed.
   [[nodiscard]] static Json serve(Machine& machine, const Json& request);
 
  private:

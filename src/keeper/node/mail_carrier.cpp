@@ -41,7 +41,7 @@ std::optional<Json> MailCarrier::ask_coordinator(const std::string& type, Json r
 }
 
 std::optional<Json> MailCarrier::ask_in_own_past(const std::string& type, Json request) {
-  request["marks"] = std::vector{charge_.seen->marks()};
+  request["marks"] = charge_.seen->with_others();
   std::optional<Json> answer = ask_coordinator(type, std::move(request));
   if (answer && answer->contains("other_past"))
     throw std::runtime_error("the catalog has lost a message or an emitted file that the attempt rests on");

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <mutex>
+#include <set>
+#include <vector>
 
 #include "folder/letter.hpp"
 #include "folder/mail_marks.hpp"
@@ -29,10 +31,22 @@ class SeenMail {
     const std::lock_guard lock(mutex_);
     return marks_;
   }
+  // Those of the attempt's other machines, which may have computed what this one emits.
+  void note_others(const std::set<LetterMark>& messages) {
+    const std::lock_guard lock(mutex_);
+    others_ = messages;
+  }
+  [[nodiscard]] std::vector<MailMarks> with_others() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<MailMarks> all{marks_};
+    for (const LetterMark& messages : others_) all.push_back({.sent = messages});
+    return all;
+  }
 
  private:
   mutable std::mutex mutex_;
   MailMarks marks_;
+  std::set<LetterMark> others_;
 };
 
 // A "letters" request that asks only whether the catalog has those.

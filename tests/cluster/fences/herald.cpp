@@ -2,6 +2,7 @@
 // After the message "begin", a group takes these steps, and returns a word. That is "none" at first.
 //   read  the word becomes the message "load"
 //   emit  the word is emitted as the file "word"
+//   afar  the same, on the last machine. The message is read on the first.
 //   wait  until GATE exists
 //   end   the group returns, and the trunk takes the other steps
 #include <algorithm>
@@ -23,12 +24,17 @@ void rest() {}
 
 troth::future<void> publish(const std::string& word) { return troth::emit("word", word); }
 
+troth::task<std::string> read_load() {
+  const troth::buffer<char> load = co_await troth::receive("load");
+  co_return std::string(load.begin(), load.end());
+}
+
 troth::task<std::string> take(std::vector<std::string> steps, std::string gate, std::string word) {
   for (const std::string& step : steps) {
-    if (step == "read") {
-      const troth::buffer<char> load = co_await troth::receive("load");
-      word.assign(load.begin(), load.end());
-    }
+    const troth::hints first{.place = troth::on_machine(0), .pinned = true};
+    const troth::hints last{.place = troth::on_machine(troth::machines() - 1), .pinned = true};
+    if (step == "read") word = co_await troth::spawn<read_load>(first);
+    if (step == "afar") co_await troth::spawn<publish>(last, word);
     if (step == "emit") co_await troth::spawn<publish>(word);
     if (step == "wait") co_await troth::spawn<wait_for>(gate);
   }

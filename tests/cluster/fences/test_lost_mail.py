@@ -12,8 +12,10 @@ HERALD = BIN.parent / "tests/herald"
 
 
 class HeraldCase(EnvoyCase):
+    machines = 2  # of the job, whose group has half
+
     def herald(self, *steps: str, checkpoint_ms: int = 100) -> str:
-        options = ("--machines", 2, "--env", f"TROTH_CHECKPOINT_MS={checkpoint_ms}")
+        options = ("--machines", self.machines, "--env", f"TROTH_CHECKPOINT_MS={checkpoint_ms}")
         return self.troth("submit", *options, "--", HERALD, self.release_file, *steps).strip()
 
     def await_gate(self) -> None:
@@ -51,7 +53,7 @@ class RunningTest(HeraldCase):
     def go_back_at_the_gate(self, *steps: str, checkpoint_ms: int = 100) -> str:
         """The group has then read "monday", and the catalog has "tuesday"."""
         site = SiteEtcd(self, 7100)
-        self.up(3, *site.options)
+        self.up(self.machines + 1, *site.options)
         away = next(name for name in ("m1", "m2") if name != self.status()["coordinator"])
         self.kill_machines(away)  # so that nothing is written back
         eventually("it is missed", lambda: self.machine(away)["state"] == "down")
@@ -70,6 +72,10 @@ class RunningTest(HeraldCase):
 
     def test_a_group_emits_nothing_from_a_message_that_the_catalog_has_lost(self) -> None:
         self.assert_ends_with(self.go_back_at_the_gate("read", "wait", "emit"), "tuesday", {"word": "tuesday"})
+
+    def test_nor_does_another_of_its_machines(self) -> None:
+        self.machines = 4
+        self.assert_ends_with(self.go_back_at_the_gate("read", "wait", "afar"), "tuesday", {"word": "tuesday"})
 
     def test_nor_does_its_result_count(self) -> None:
         self.assert_ends_with(self.go_back_at_the_gate("read", "wait"), "tuesday", {})
