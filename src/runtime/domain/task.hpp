@@ -142,7 +142,7 @@ struct alignas(64) Task {
     return coroutine != nullptr ? coroutine->worker : any_worker;
   }
   [[nodiscard]] bool tied_to_node() const {
-    return coroutine != nullptr || (spec.flags & TaskSpec::pinned) != 0;
+    return coroutine != nullptr || (spec.flags & (TaskSpec::pinned | TaskSpec::leaving)) != 0;
   }
   // None unless it may be dropped; see task/dropping.hpp. Its own is the last.
   [[nodiscard]] std::span<Handle> scopes() const {

@@ -136,7 +136,8 @@ void Dataflow::stop_watching(Task& task) { domain().watched.lock(*this, task.spe
 
 void Dataflow::admit(Task& task, Epoch epoch) {
   // A task that may have begun must not be withheld by a later attempt.
-  if ((task.spec.flags & TaskSpec::group) != 0 && !is_worth_withholding(domain(), task)) [[unlikely]] {
+  if ((task.spec.flags & (TaskSpec::group | TaskSpec::leaving)) == TaskSpec::group &&
+      !is_worth_withholding(domain(), task)) [[unlikely]] {
     task.spec.flags &= ~TaskSpec::group;
   }
   if ((task.spec.flags & (TaskSpec::duties | TaskSpec::scoped | TaskSpec::watched)) != 0) [[unlikely]] {

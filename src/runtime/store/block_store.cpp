@@ -61,7 +61,9 @@ void warm_or_keep_here(ThreadContext& context, Task& task) {
   // They will be in memory until the other domain has room for them.
   if (domain.budget.used() <= domain.budget.limit() / 2 && BlockStore(context).pin(arguments))
     return context.release(arguments);
-  if ((task.spec.flags & TaskSpec::pinned) != 0) task.spec.flags |= TaskSpec::leaving;
+  // A marked task may be under way in a group, which only domain 0 can claim or stop.
+  const bool may_be_out = domain.attempt.inherits_groups && is_withheld(domain, task.spec);
+  if ((task.spec.flags & TaskSpec::pinned) != 0 || may_be_out) task.spec.flags |= TaskSpec::leaving;
   task.start_domain = static_cast<std::uint16_t>(domain.index);
   task.node = any_node;
 }

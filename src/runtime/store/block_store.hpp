@@ -15,7 +15,8 @@ std::size_t cold_bytes_of(Store& store, std::span<Parcel* const> parcels);
 std::size_t cold_bytes_of(Store& store, Task& task);
 
 // For a task that is routed but not yet submitted. Cold arguments cannot be sent, so either they are read
-// back, or the task is to start here. A pinned one is then *leaving*: a worker sends it once there is room.
+// back, or the task is to start here. One that must not run here is then *leaving*: a worker sends it once
+// there is room.
 void warm_or_keep_here(ThreadContext& context, Task& task);
 
 // It costs nothing to make.

@@ -1,4 +1,4 @@
-foreach(program IN ITEMS busy_trunk two_rounds)
+foreach(program IN ITEMS busy_trunk laden_groups two_rounds)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE troth::troth)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -75,6 +75,22 @@ class QuietTrunkTest(BusyTrunkCase):
         self.await_more(600, "other")
         self.assert_none_began_again(job)
 
+    def test_a_restore_starts_no_group_on_the_machine_that_has_loaded_it(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "500"
+        self.up(4, "--memory", "64M")
+        self.troth("ready", "--machines", 4)
+        (self.scratch / "stay").touch()
+        job = self.launch("laden_groups", self.scratch)
+        self.await_steps(800)
+        self.await_checkpoint(job)
+        eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
+        self.kill_machines("m0")
+        eventually("it is restored", lambda: self.job(job)["history"][1]["running_at"])
+        self.await_more(600, "")
+        self.end("stay")
+        report = self.wait(job)
+        self.assertEqual((report["result"], report["groups"]["done"]), ("40", 40))
+
     def test_groups_stop_before_they_run_in_a_trunk_with_a_smaller_budget(self) -> None:
         job = self.begin_groups("large")
         first_runs = {int(step.process) for step in self.steps("other")}
