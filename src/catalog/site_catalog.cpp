@@ -208,7 +208,7 @@ void SiteCatalog::vouch_for(const std::vector<Record>& records, Canvass canvass)
     vouched_.records[record.key] = record;
     vouched_.version = std::max(vouched_.version, record.version);
   }
-  tally_ = Tally(records);
+  tally_ = RecordSum(records);
   canvass_ = std::move(canvass);
 }
 

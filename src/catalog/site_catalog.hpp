@@ -8,8 +8,8 @@
 
 #include "catalog/copy.hpp"
 #include "catalog/etcd_store.hpp"
+#include "catalog/record_sum.hpp"
 #include "catalog/service.hpp"
-#include "catalog/tally.hpp"
 
 namespace troth::catalog {
 
@@ -85,7 +85,7 @@ class SiteCatalog final : public Backend {
 
   std::mutex vouching_mutex_;  // taken before the others
   Table vouched_;
-  Tally tally_;  // of vouched_
+  RecordSum tally_;  // of vouched_
   Canvass canvass_;
 
   std::mutex renewing_mutex_;

@@ -7,9 +7,13 @@
 //   membership/   Election finds the coordinator or becomes it, and Tree is the link to it.
 //   node/         Supervisor obeys the board, with an Attempt for each job that runs here. Launcher starts
 //                 each DomainProcess, Sampler watches it, and CheckpointCopier copies its parts.
-//   coordinator/  Coordinator has a Job for each, with a Run for its attempt, a BlobReplicator for its files
-//                 and a PartMover for its checkpoint. JobQueue gives them machines, and Departures takes
-//                 those away. They share a Leadership: the Roster of machines and the Ledger.
+//   rules/        The decisions that jobs and groups share. Nothing there touches a network or a disk.
+//   coordinator/  Coordinator, and the Leadership that its parts share for one term. By subject:
+//     attempts/   A Job for each job, with a Run for its attempt.
+//     machines/   The Roster. JobQueue gives jobs their machines, and Departures takes those away.
+//     files/      BlobReplicator and Repairer keep two copies of files, and PartMover moves checkpoints.
+//     mail/       Each job's Mailbox of messages and emitted files.
+//   groups/       The Dispatcher of a job's groups, and the machines that run them.
 //   monitor/      What the dashboard and `troth why` ask for.
 #pragma once
 

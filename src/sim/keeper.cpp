@@ -9,7 +9,7 @@ namespace troth::sim {
 
 using runtime::Epoch;
 
-std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& members, Settled settled) {
+std::vector<runtime::Housekeeper::Options> Keeper::begin_attempt(const Members& members, Settled settled) {
   members_ = members;
   settled_ = std::move(settled);
   decided_through_ = 0;
@@ -23,8 +23,8 @@ std::vector<runtime::Agent::Options> Keeper::begin_attempt(const Members& member
   storage_.repair();
   remove_unlisted([](const std::string&) { return true; });
 
-  std::vector<runtime::Agent::Options> options(members.size());
-  for (runtime::Agent::Options& each : options) {
+  std::vector<runtime::Housekeeper::Options> options(members.size());
+  for (runtime::Housekeeper::Options& each : options) {
     each = {.restores = !committed_.empty(),
             .checkpoint_interval = settings_.checkpoint_interval,
             .surveys = settings_.surveys};

@@ -1,7 +1,7 @@
 // Stands in for all the keepers of a job: commits or abandons checkpoints, and says what an attempt restores.
 #pragma once
 
-#include "runtime/node/agent.hpp"
+#include "runtime/node/housekeeper.hpp"
 #include "sim/members.hpp"
 #include "sim/storage.hpp"
 #include "sim/verdict.hpp"
@@ -21,7 +21,7 @@ class Keeper {
       : settings_(settings), probes_(probes), dice_(mix(settings.seed, 3)), storage_(settings) {}
 
   // Forgets what the last attempt left pending, and returns the options of each domain of the new one.
-  std::vector<runtime::Agent::Options> begin_attempt(const Members& members, Settled settled);
+  std::vector<runtime::Housekeeper::Options> begin_attempt(const Members& members, Settled settled);
   [[nodiscard]] bool wants_new_attempt() const { return wants_new_attempt_; }
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
   // Decides nothing more in this attempt. Returns the epoch of its last commit, if it had one.

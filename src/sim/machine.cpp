@@ -39,7 +39,7 @@ bool must_sleep(const Worker& worker) {
 }  // namespace
 
 Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::uint32_t number,
-                 std::uint64_t seed, const runtime::Agent::Options& options)
+                 std::uint64_t seed, const runtime::Housekeeper::Options& options)
     : around_(around),
       dice_(seed),
       process_{.index = index, .slowness = slowness_of(around.settings, number)},
@@ -53,7 +53,7 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
   if (around.settings.network.stalls.stops_tasks)
     process_.overrun = [this](Instant due) { return around_.network.after_stall(domain_.index, due); };
   runtime::Host& host = *this;
-  agent_ = std::make_unique<runtime::Agent>(domain_, host, make_transport, options);
+  housekeeper_ = std::make_unique<runtime::Housekeeper>(domain_, host, make_transport, options);
   progress_ = std::make_unique<runtime::Dataflow>(domain_, domain_.scheduler.workers() + 1);
   // Processes do not all start at once.
   pause_until(around_.timeline.now() + 20 * lateness());
@@ -64,15 +64,16 @@ Machine::Machine(const Surroundings& around, runtime::DomainIndex index, std::ui
   runtime::Processor& processor = *this;
   for (std::uint32_t thread = 0; thread < domain_.scheduler.workers(); ++thread) {
     if (domain_.scheduler.node_of(thread) == pools_.size()) {
-      runtime::Agent* const agent = pools_.empty() ? agent_.get() : nullptr;
-      pools_.push_back(std::make_unique<runtime::WorkerPool>(domain_, processor, shared_, agent, crowded));
+      runtime::Housekeeper* const housekeeper = pools_.empty() ? housekeeper_.get() : nullptr;
+      pools_.push_back(
+          std::make_unique<runtime::WorkerPool>(domain_, processor, shared_, housekeeper, crowded));
     }
     workers_.push_back(std::make_unique<Worker>(domain_, thread));
     owns_.push_back(
         std::make_unique<runtime::WorkerPool::Own>(pools_.back()->enrol(*workers_.back(), thread)));
     around_.timeline.start_thread(process_, lateness(), [this, thread] { work(thread); });
   }
-  poller_ = std::make_unique<std::optional<runtime::Poller>>(agent_->make_poller(*progress_));
+  poller_ = std::make_unique<std::optional<runtime::Poller>>(housekeeper_->make_poller(*progress_));
   wake_agent();
 }
 
@@ -83,7 +84,7 @@ Machine::~Machine() {
   for (auto& own : owns_) static_cast<void>(own.release());
   static_cast<void>(poller_.release());
   static_cast<void>(progress_.release());
-  static_cast<void>(agent_.release());
+  static_cast<void>(housekeeper_.release());
   // NOLINTEND(bugprone-unused-return-value)
 }
 
@@ -113,7 +114,8 @@ void Machine::relax(Instant since, Instant until) {
       static_cast<std::uint32_t>(&Worker::current()->thread() - domain_.scheduler.threads().data());
   if (domain_.scheduler.node_of(thread) == 0 && !domain_.alone()) {
     Instant due;
-    pools_[0]->try_with_agent([&](const runtime::Agent& agent) { due = agent.next_deadline(); });
+    pools_[0]->try_with_housekeeper(
+        [&](const runtime::Housekeeper& housekeeper) { due = housekeeper.next_deadline(); });
     time = std::min(time, std::max(due - timeline.now(), std::min(retry, 50us + 0ns)));
   }
   timeline.doze(thread, std::max(0ns, std::min(time, until - timeline.now())) + lateness());
@@ -170,18 +172,19 @@ void Machine::pump_at(Instant time) {
 
 void Machine::pump() {
   next_pump_ = Instant::max();
-  const auto obey_keeper = [this](runtime::Agent& agent) {
+  const auto obey_keeper = [this](runtime::Housekeeper& housekeeper) {
     for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
-      agent.checkpoint_settled(epoch, committed);
-    if (const auto base = std::exchange(salvage_base_, std::nullopt)) agent.salvage(*base);
-    if (const auto is_on = std::exchange(final_cut_news_, std::nullopt)) agent.pause(*is_on);
-    for (const launch::GroupResult& result : std::exchange(group_results_, {})) agent.group_returned(result);
+      housekeeper.checkpoint_settled(epoch, committed);
+    if (const auto base = std::exchange(salvage_base_, std::nullopt)) housekeeper.salvage(*base);
+    if (const auto is_on = std::exchange(final_cut_news_, std::nullopt)) housekeeper.pause(*is_on);
+    for (const launch::GroupResult& result : std::exchange(group_results_, {}))
+      housekeeper.group_returned(result);
     for (const auto& [serial, is_ready] : std::exchange(mail_answers_, {}))
-      agent.mail_answered(serial, is_ready);
+      housekeeper.mail_answered(serial, is_ready);
   };
   while ((!verdicts_.empty() || salvage_base_ || final_cut_news_ || !group_results_.empty() ||
           !mail_answers_.empty()) &&
-         !pools_[0]->try_with_agent(obey_keeper))
+         !pools_[0]->try_with_housekeeper(obey_keeper))
     around_.timeline.sleep(20us);
   auto [deadline, watches_network] = pools_[0]->make_progress(*poller_);
   pumping_ = false;
@@ -266,8 +269,8 @@ void Machine::chill() {
     const auto gap = dice_.among<Duration>({20us, 200us, 2ms});
     for (std::uint32_t rounds = dice_.between(1, 30); rounds > 0 && !around_.keeper.ending(); --rounds) {
       bool has_turn = false;
-      pools_[0]->try_with_agent([&](const runtime::Agent& agent) {
-        has_turn = agent.has_restored() && !domain_.store.is_busy.exchange(true);
+      pools_[0]->try_with_housekeeper([&](const runtime::Housekeeper& housekeeper) {
+        has_turn = housekeeper.has_restored() && !domain_.store.is_busy.exchange(true);
       });
       if (has_turn) {
         runtime::ThreadContext context(domain_);
@@ -287,7 +290,7 @@ std::size_t Machine::shut_down() {
   poller_.reset();
   workers_.clear();
   progress_.reset();
-  agent_.reset();
+  housekeeper_.reset();
   {
     // What may be left is the job's result and cached copies.
     runtime::ThreadContext context(domain_);

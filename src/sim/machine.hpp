@@ -1,4 +1,4 @@
-// One simulated domain: the real Domain, Workers, Agent and WorkerPools, on simulated threads.
+// One simulated domain: the real Domain, Workers, Housekeeper and WorkerPools, on simulated threads.
 #pragma once
 
 #include "runtime/node/worker_pool.hpp"
@@ -21,11 +21,11 @@ struct Surroundings {
 class Machine final : private runtime::Signals, private runtime::Host, private runtime::Processor {
  public:
   Machine(const Surroundings& around, runtime::DomainIndex index, std::uint32_t number, std::uint64_t seed,
-          const runtime::Agent::Options& options);
+          const runtime::Housekeeper::Options& options);
   ~Machine() override;
 
   [[nodiscard]] runtime::Domain& domain() const { return domain_; }
-  [[nodiscard]] const runtime::Agent& agent() const { return *agent_; }
+  [[nodiscard]] const runtime::Housekeeper& housekeeper() const { return *housekeeper_; }
   [[nodiscard]] std::span<const std::unique_ptr<runtime::Worker>> workers() const { return workers_; }
   // Whether a thread has stopped in the middle of the runtime's code.
   [[nodiscard]] bool half_way() const { return pools_[0]->is_keeping_house() || process_.preempted != 0; }
@@ -42,7 +42,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   [[nodiscard]] bool has_stuck_thread() const { return process_.has_stuck_thread; }
   // For a while, leaves only `room_bytes` before copies are evicted.
   void squeeze(std::size_t room_bytes, Duration time);
-  // For a while, evicts whatever rests, in the place of the steward and whatever the budget.
+  // For a while, evicts whatever rests, in the place of the disk worker and whatever the budget.
   void chill();
   // Ends the threads of a domain whose job is over, and returns how much of its heap nothing accounts for.
   std::size_t shut_down();
@@ -110,7 +110,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   runtime::Domain& domain_;
   std::vector<std::unique_ptr<runtime::Worker>> workers_;
   std::vector<bool> awake_;  // by thread: it has a thread
-  std::unique_ptr<runtime::Agent> agent_;
+  std::unique_ptr<runtime::Housekeeper> housekeeper_;
   std::unique_ptr<runtime::Dataflow> progress_;
   runtime::WorkerPool::Shared shared_;
   std::vector<std::unique_ptr<runtime::WorkerPool>> pools_;      // by node

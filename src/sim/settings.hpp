@@ -94,7 +94,7 @@ struct Settings {
   Duration jitter{};         // the most that any thread is late by
   Preemption preemption;
   bool crowded = false;                // idle workers sleep at once
-  bool surveys = true;                 // see Agent::Options
+  bool surveys = true;                 // see Housekeeper::Options
   Duration patience_with_tasks = 10s;  // the attempt ends this long after one gets stuck
 
   bool monitored = true;  // the guarantees are checked after each step

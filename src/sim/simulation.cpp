@@ -289,7 +289,7 @@ class AttemptRun {
   [[noreturn]] void report_hang(std::string_view sign) const {
     std::string text = fmt::format("G2: the job hangs in attempt {}: {}\n", attempt_.number, sign);
     for (std::uint32_t index = 0; index < std::min(domains(), 8U); ++index) {
-      text += fmt::format("domain {}: {}", index, machines_[index]->agent().explain());
+      text += fmt::format("domain {}: {}", index, machines_[index]->housekeeper().explain());
     }
     violation(text);
   }

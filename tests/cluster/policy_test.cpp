@@ -5,11 +5,11 @@
 #include <random>
 
 #include "folder/config.hpp"
-#include "keeper/coordinator/fault_record.hpp"
-#include "keeper/coordinator/history.hpp"
-#include "keeper/coordinator/spreading.hpp"
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/node/packed_layout.hpp"
+#include "keeper/rules/fault_record.hpp"
+#include "keeper/rules/history.hpp"
+#include "keeper/rules/spreading.hpp"
 
 namespace troth::keeper {
 namespace {

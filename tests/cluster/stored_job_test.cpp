@@ -5,8 +5,8 @@
 
 #include <list>
 
-#include "keeper/coordinator/inventory.hpp"
-#include "keeper/coordinator/stored_deletions.hpp"
+#include "keeper/coordinator/files/inventory.hpp"
+#include "keeper/coordinator/files/stored_deletions.hpp"
 
 namespace troth::keeper {
 namespace {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/node/poller.hpp"
-#include "runtime/task/offers.hpp"
+#include "runtime/place/offers.hpp"
 #include "sim/network.hpp"
 
 namespace troth::runtime {

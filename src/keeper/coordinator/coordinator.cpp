@@ -10,9 +10,9 @@
 #include "control/variables_file.hpp"
 #include "folder/job_inputs.hpp"
 #include "folder/leftovers.hpp"
+#include "keeper/coordinator/files/stored_deletions.hpp"
 #include "keeper/coordinator/job_page.hpp"
-#include "keeper/coordinator/stalled_account.hpp"
-#include "keeper/coordinator/stored_deletions.hpp"
+#include "keeper/coordinator/machines/stalled_account.hpp"
 
 namespace troth::keeper {
 

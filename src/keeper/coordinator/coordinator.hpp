@@ -1,9 +1,9 @@
 // The keeper that currently gives jobs their machines and answers clients. For the loop's thread only.
 #pragma once
 
-#include "keeper/coordinator/departures.hpp"
-#include "keeper/coordinator/holder_spreader.hpp"
-#include "keeper/coordinator/mail_desk.hpp"
+#include "keeper/coordinator/machines/departures.hpp"
+#include "keeper/coordinator/machines/holder_spreader.hpp"
+#include "keeper/coordinator/mail/mail_desk.hpp"
 #include "keeper/coordinator/permits.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 

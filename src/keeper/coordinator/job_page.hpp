@@ -1,7 +1,7 @@
 // The dashboard's table of jobs, a page at a time.
 #pragma once
 
-#include "keeper/coordinator/repairer.hpp"
+#include "keeper/coordinator/files/repairer.hpp"
 
 namespace troth::keeper {
 

@@ -4,8 +4,8 @@
 #include "catalog/service.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/shared_disk.hpp"
-#include "keeper/coordinator/copy_rota.hpp"
-#include "keeper/coordinator/roster.hpp"
+#include "keeper/coordinator/files/copy_rota.hpp"
+#include "keeper/coordinator/machines/roster.hpp"
 
 namespace troth::keeper {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "control/records.hpp"
-#include "keeper/coordinator/mail_page.hpp"
+#include "keeper/coordinator/mail/mail_page.hpp"
 #include "keeper/membership/ledger.hpp"
 
 namespace troth::keeper {

@@ -1,9 +1,9 @@
 // One group's attempts: when one starts, commits a checkpoint, and ends.
 #include <algorithm>
 
-#include "keeper/coordinator/layout.hpp"
 #include "keeper/groups/group_plan.hpp"
 #include "keeper/node/packed_layout.hpp"
+#include "keeper/rules/layout.hpp"
 
 namespace troth::keeper {
 

@@ -10,9 +10,9 @@
 #pragma once
 
 #include "control/policy.hpp"
-#include "keeper/coordinator/cuts.hpp"
-#include "keeper/coordinator/restart_policy.hpp"
 #include "keeper/groups/group_records.hpp"
+#include "keeper/rules/cuts.hpp"
+#include "keeper/rules/restart_policy.hpp"
 
 namespace troth::keeper {
 

@@ -1,8 +1,8 @@
 // What follows when a group has lost a machine, or one of its machines reports trouble.
 #include <algorithm>
 
-#include "keeper/coordinator/history.hpp"
 #include "keeper/groups/group_plan.hpp"
+#include "keeper/rules/history.hpp"
 
 namespace troth::keeper {
 

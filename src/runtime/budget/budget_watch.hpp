@@ -1,7 +1,7 @@
 // Looks at a domain's memory at every tick, on behalf of the small allocations, which do not ask the budget.
 #pragma once
 
-#include "runtime/budget/steward.hpp"
+#include "runtime/budget/disk_worker.hpp"
 #include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {

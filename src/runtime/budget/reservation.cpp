@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "runtime/budget/disk_worker.hpp"
 #include "runtime/budget/lock_waiters.hpp"
-#include "runtime/budget/steward.hpp"
 #include "runtime/promise/copy_cache.hpp"
 
 namespace troth::runtime {

@@ -12,8 +12,8 @@
 #pragma once
 
 #include "runtime/checkpoint/archive.hpp"
+#include "runtime/job/conductor.hpp"
 #include "runtime/job/host.hpp"
-#include "runtime/job/supervisor.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/promise/claims.hpp"
 #include "runtime/promise/messenger.hpp"

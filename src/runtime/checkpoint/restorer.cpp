@@ -73,7 +73,7 @@ void Restorer::tend() {
   if (damage_ && damage_->unreadable()) return host_.restore_unreadable(damage_->file(), damage_->what());
   if (damage_) return host_.restore_failed(damage_->file(), damage_->what());
   claims_.take(*loader_.loaded().cells);
-  if (domain_.index == 0) supervisor_.hold_root();
+  if (domain_.index == 0) conductor_.hold_root();
   for (const Address& address : std::exchange(loader_.loaded().wide, {})) claims_.widen(address);
 }
 
@@ -118,7 +118,7 @@ void Restorer::wait_for_claims(bool first, std::optional<std::uint64_t> balanced
 void Restorer::begin_everywhere() {
   waves_.ask(Inquiry::begin, {}, [this](const Answer&) {
     host_.restored(restored_tasks_);
-    supervisor_.start(restored_tasks_);
+    conductor_.start(restored_tasks_);
     then_();
   });
 }

@@ -5,8 +5,8 @@
 #pragma once
 
 #include "runtime/checkpoint/loader.hpp"
+#include "runtime/job/conductor.hpp"
 #include "runtime/job/host.hpp"
-#include "runtime/job/supervisor.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/promise/claims.hpp"
 #include "runtime/promise/messenger.hpp"
@@ -17,7 +17,7 @@ namespace troth::runtime {
 class Restorer {
  public:
   Restorer(Worker& context, Host& host, Messenger& messenger, Claims& claims, Waves& waves, Archive& archive,
-           Supervisor& supervisor)
+           Conductor& conductor)
       : domain_(context.domain()),
         context_(context),
         host_(host),
@@ -25,7 +25,7 @@ class Restorer {
         claims_(claims),
         waves_(waves),
         archive_(archive),
-        supervisor_(supervisor),
+        conductor_(conductor),
         loader_(domain_, host_, archive) {}
 
   // `then` runs in domain 0 when the job is under way.
@@ -52,7 +52,7 @@ class Restorer {
   Claims& claims_;
   Waves& waves_;
   Archive& archive_;
-  Supervisor& supervisor_;
+  Conductor& conductor_;
   std::function<void()> then_;
   bool restoring_ = false;
   Loader loader_;

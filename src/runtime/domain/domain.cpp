@@ -46,7 +46,8 @@ std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shap
   const std::size_t heap_bytes = 2 * budget_bytes + (std::size_t{256} << 20);
   const std::size_t cells = cell_count(budget_bytes);
   return heap_bytes + cells * (sizeof(Cell) + sizeof(std::uintptr_t)) +
-         thread_count(shape) * (sizeof(WorkerState) + sizeof(rma::Port) + Profile::words() * sizeof(Tally)) +
+         thread_count(shape) *
+             (sizeof(WorkerState) + sizeof(rma::Port) + Profile::words() * sizeof(OwnCount)) +
          Windows::words_for(domains, cells) * sizeof(Window::Word);
 }
 
@@ -58,7 +59,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   Domain* const domain = carve<Domain>(rest, 1).data();
   const auto threads = construct<WorkerState>(rest, thread_count(shape));
   const auto kinds = construct<KindRecord>(rest, task_kinds().size());
-  const auto profiles = carve<Tally>(rest, thread_count(shape) * Profile::words());
+  const auto profiles = carve<OwnCount>(rest, thread_count(shape) * Profile::words());
   const auto logical_machines =
       carve<LogicalMachines::LogicalMachine>(rest, attempt.topology.most_logical_machines() + 1);
   const auto logical_of_domain = carve<std::uint32_t>(rest, attempt.topology.domains());
@@ -119,7 +120,7 @@ void Domain::fail(std::string_view message) {
   signals.wake_agent();
 }
 
-std::int64_t Domain::total(Tally WorkerState::*tally) const {
+std::int64_t Domain::total(OwnCount WorkerState::*tally) const {
   std::int64_t sum = 0;
   for (const WorkerState& thread : scheduler.threads()) sum += (thread.*tally).get();
   return sum;

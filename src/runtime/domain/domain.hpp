@@ -154,7 +154,7 @@ struct Domain {
     return address.home == space && address.creator == space;
   }
   [[nodiscard]] std::uint32_t cores() const { return std::min(scheduler.workers(), attempt.host_cores); }
-  [[nodiscard]] std::int64_t total(Tally WorkerState::*tally) const;
+  [[nodiscard]] std::int64_t total(OwnCount WorkerState::*tally) const;
   [[nodiscard]] Location locate(Team team, place where) {
     return logical_machines.locate(team, bindings.resolve(logical_machines, team, where));
   }
@@ -167,7 +167,7 @@ struct Domain {
   const std::span<std::byte> region;
   memory::Heap& heap;
   const std::span<KindRecord> kinds;
-  const std::span<Tally> profiles;  // one for each thread; see domain/profile.hpp
+  const std::span<OwnCount> profiles;  // one for each thread; see domain/profile.hpp
   LogicalMachines logical_machines;
   Bindings bindings;
   CellTable cells;
@@ -183,7 +183,7 @@ struct Domain {
   Links links;
   Uplink uplink;
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
-  Tally network_bytes;
+  OwnCount network_bytes;
   ErrorLedger errors;
   ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp

@@ -17,13 +17,13 @@ class Profile {
   // Whole cache lines, so that workers share none.
   static std::size_t words() { return (first_kind + task_kinds().size() + 7) / 8 * 8; }
 
-  static std::vector<std::uint64_t> sum_of(std::span<const Tally> profiles) {
+  static std::vector<std::uint64_t> sum_of(std::span<const OwnCount> profiles) {
     std::vector<std::uint64_t> sum(words());
     for (std::size_t word = 0; word < profiles.size(); ++word) sum[word % sum.size()] += profiles[word].get();
     return sum;
   }
 
-  Profile(std::span<Tally> profiles, std::uint32_t thread)
+  Profile(std::span<OwnCount> profiles, std::uint32_t thread)
       : words_(profiles.subspan(thread * words(), words())) {}
 
   void add(std::uint32_t kind, std::uint64_t nanoseconds, std::uint64_t bytes_read) {
@@ -32,7 +32,7 @@ class Profile {
   }
 
  private:
-  std::span<Tally> words_;
+  std::span<OwnCount> words_;
 };
 
 }  // namespace troth::runtime

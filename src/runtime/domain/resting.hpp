@@ -96,7 +96,7 @@ inline void note_use(const Store& store, Parcel& parcel) {
 [[gnu::noinline]] void read_ahead_for(ThreadContext& context, Task& task);
 
 // Keeps what rests in a cell there, and so the cell from being freed. Nothing slow is done meanwhile. Only
-// the steward's thread makes these.
+// the disk worker's thread makes these.
 class RestingParcel {
  public:
   RestingParcel(const Store& store, std::uint32_t slot);

@@ -23,7 +23,7 @@ class Signals {
 };
 
 // A count that one thread changes and others read.
-class Tally {
+class OwnCount {
  public:
   void add(std::int64_t change) { set(get() + change); }
   void set(std::int64_t count) { count_.store(count, std::memory_order_relaxed); }
@@ -55,17 +55,17 @@ struct WorkerState {
   std::atomic<const Task*> task{nullptr};      // the last that it took up, which may have ended
   std::atomic<const Task*> replayed{nullptr};  // the coroutine that it is rebuilding
   std::atomic<bool> polling{false};
-  Tally residents;  // coroutines that will resume only here
-  Tally finished;
-  Tally finished_before_cut;
-  Tally work_nanoseconds;
-  Tally long_tasks;  // these two tell how fast the machine is
-  Tally long_task_nanoseconds;
-  Tally network_nanoseconds;  // a worker's between tasks; and idle workers' while data came
-  Tally unfinished;           // its share of the domain's count, which may be negative
-  Tally parked;               // attaches that came before their set
-  Tally attached_early;       // attaches at other domains that came before their set
-  Tally overtaken;            // attaches that found no value, and then lost the race to the set
+  OwnCount residents;  // coroutines that will resume only here
+  OwnCount finished;
+  OwnCount finished_before_cut;
+  OwnCount work_nanoseconds;
+  OwnCount long_tasks;  // these two tell how fast the machine is
+  OwnCount long_task_nanoseconds;
+  OwnCount network_nanoseconds;  // a worker's between tasks; and idle workers' while data came
+  OwnCount unfinished;           // its share of the domain's count, which may be negative
+  OwnCount parked;               // attaches that came before their set
+  OwnCount attached_early;       // attaches at other domains that came before their set
+  OwnCount overtaken;            // attaches that found no value, and then lost the race to the set
   alignas(64) Bookmark bookmark;
 };
 

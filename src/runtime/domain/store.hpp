@@ -120,7 +120,7 @@ struct Store {
   std::atomic<std::uint64_t> written_bytes{0};
   std::atomic<std::uint64_t> read_bytes{0};
 
-  // See budget/steward.hpp.
+  // See budget/disk_worker.hpp.
   alignas(64) std::atomic<std::size_t> wanted_bytes{0};  // by one who fails the job unless room is made
   std::atomic<std::uint32_t> futile_searches{0};
   std::atomic<std::uint64_t> lacked_disk_bytes{0};  // the free space that the last write needed, if it failed

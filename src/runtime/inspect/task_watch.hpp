@@ -1,5 +1,5 @@
 // Sees whether a domain's running tasks show progress. The keepers stop an attempt for one that does not; see
-// keeper/coordinator/stuck_watch.hpp.
+// keeper/rules/stuck_watch.hpp.
 //
 // A task shows progress if it spawns, sets or awaits, or if its thread computes, reads or writes. The
 // program's own threads and child processes count for each task that may be waiting for them.

@@ -1,7 +1,7 @@
 // Finds out whether a message can still matter to a job that has its result. It cannot once the result's
 // pieces are set and every task that is left is *mute*: it can neither emit, nor spawn a task that does.
 //
-// The questions ride on the supervisor's idle waves, so only the answers of a quiet job count.
+// The questions ride on the conductor's idle waves, so only the answers of a quiet job count.
 #pragma once
 
 #include "runtime/job/waves.hpp"

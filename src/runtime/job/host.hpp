@@ -139,13 +139,13 @@ class Host {
   // It ends the attempt. The next should start from the job's root.
   virtual void diverged(std::string_view evidence) = 0;
 
-  // In domain 0 of a trunk. Each request is answered by Agent::group_returned(). After the second, the job
-  // must go on in a new attempt that has no groups.
+  // In domain 0 of a trunk. Each request is answered by Housekeeper::group_returned(). After the second, the
+  // job must go on in a new attempt that has no groups.
   virtual void offer_groups(const std::vector<GroupRequest>& /*requests*/) {}
   virtual void groups_failed(std::string_view /*why*/) {}
 
-  // Each request is answered by Agent::mail_answered(). The second is this machine's fault, and ends the
-  // attempt.
+  // Each request is answered by Housekeeper::mail_answered(). The second is this machine's fault, and ends
+  // the attempt.
   virtual void post(const std::vector<launch::MailRequest>& /*requests*/) {}
   virtual void cannot_emit(std::string_view /*why*/) {}
 
@@ -153,7 +153,7 @@ class Host {
   virtual void saved_file(Epoch epoch, const std::string& name, std::uint64_t bytes) = 0;
   virtual void saved(Epoch epoch, const SavedPart& part) = 0;
   virtual void save_failed(Epoch epoch, std::string_view error) = 0;
-  // The answer to Agent::salvage(). The part has no files if it failed.
+  // The answer to Housekeeper::salvage(). The part has no files if it failed.
   virtual void salvaged(Epoch epoch, const SavedPart& part) = 0;
   // In domain 0, once every domain has resumed from a checkpoint that had finished this many tasks.
   virtual void restored(std::uint64_t /*tasks*/) {}

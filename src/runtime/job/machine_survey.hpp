@@ -8,8 +8,8 @@
 
 #include "runtime/job/host.hpp"
 #include "runtime/job/waves.hpp"
-#include "runtime/task/machine_choice.hpp"
-#include "runtime/task/round_trips.hpp"
+#include "runtime/place/machine_choice.hpp"
+#include "runtime/place/round_trips.hpp"
 
 namespace troth::runtime {
 

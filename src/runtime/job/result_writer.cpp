@@ -194,7 +194,7 @@ void ResultWriter::tend() {
   for (; !unfetched_.empty() && has_room_for(unfetched_.front()); unfetched_.pop_front())
     fetch(unfetched_.front());
   if (!has_open_segments_ || !fetched_.empty() || !writing_.empty()) return;
-  // The supervisor looks for the last piece to go during this call.
+  // The conductor looks for the last piece to go during this call.
   is_asking_ = has_open_segments_ = !segments_;
   if (segments_) return;
   segment_writer_.close(ends_, [this](Segments segments) {

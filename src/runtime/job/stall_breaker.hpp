@@ -10,8 +10,8 @@
 // In a job that does not go quiet, each domain chooses for itself, within what its budget has yielded.
 #pragma once
 
+#include "runtime/budget/disk_worker.hpp"
 #include "runtime/budget/standstill.hpp"
-#include "runtime/budget/steward.hpp"
 #include "runtime/job/waves.hpp"
 #include "runtime/promise/pulls.hpp"
 #include "runtime/task/worker.hpp"

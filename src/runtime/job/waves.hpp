@@ -10,7 +10,7 @@ namespace troth::runtime {
 
 // One wave of each kind may be under way at a time.
 enum class Inquiry : std::uint8_t {
-  // The end of a job: job/supervisor.hpp.
+  // The end of a job: job/conductor.hpp.
   idle,
   finishing,
   work,

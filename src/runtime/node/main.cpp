@@ -126,8 +126,8 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   return attempt;
 }
 
-Agent::Options agent_options(const launch::Launch& launch) {
-  Agent::Options options{.restores = !launch.restore.empty()};
+Housekeeper::Options housekeeper_options(const launch::Launch& launch) {
+  Housekeeper::Options options{.restores = !launch.restore.empty()};
   for (const launch::Part& part : launch.restore) {
     if (part.domain == launch.domain) options.load({part.manifest, part.share, part.shares}, part.own);
   }
@@ -204,7 +204,7 @@ std::vector<pid_t> fork_nodes(const launch::Launch& launch, Domain& domain, Wake
 void run_domain(const launch::Launch& launch, const Attempt& attempt, const Processes& processes) {
   const bool forks = processes.forks;
   prepare_standard_streams(launch);
-  Agent::Options options = agent_options(launch);
+  Housekeeper::Options options = housekeeper_options(launch);
   options.compares_clocks = static_cast<bool>(attempt.write_trace);
   const Topology::Shape shape = attempt.topology.shape(launch.domain);
   const SteadyClock clock;
@@ -244,8 +244,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
     return rma::make_tcp_transport(endpoint, tcp, clock);
   };
   ProcessHost host(launch, domain, libraries.get());
-  Agent agent(domain, host, make_transport, options);
-  Threads threads(domain, wakeups, numa, &agent, launch.crowded);
+  Housekeeper housekeeper(domain, host, make_transport, options);
+  Threads threads(domain, wakeups, numa, &housekeeper, launch.crowded);
   if (launch.memory_bytes <= most_budget_for_shedding) shed_startup_pages();
   host.watch(threads, nodes, own_identity);
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "runtime/place/offers.hpp"
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/shipping.hpp"
 #include "runtime/task/fetch_ahead.hpp"
-#include "runtime/task/offers.hpp"
 
 namespace troth::runtime {
 namespace {

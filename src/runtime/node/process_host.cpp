@@ -80,7 +80,8 @@ ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCe
       files_(launch.result_dir, !has_keeper()),
       direct_mail_(domain, launch.result_dir, launch.messages_dir,
                    [this](std::uint32_t serial, bool is_ready) {
-                     threads_->with_agent([&](Agent& agent) { agent.mail_answered(serial, is_ready); });
+                     threads_->with_housekeeper(
+                         [&](Housekeeper& housekeeper) { housekeeper.mail_answered(serial, is_ready); });
                    }) {}
 
 ProcessHost::~ProcessHost() {
@@ -169,24 +170,24 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {
 void ProcessHost::obey(const nlohmann::json& order) {
   const std::string type = order.at("type");
   if (type == "committed" || type == "abandoned") {
-    threads_->with_agent([&](Agent& agent) {
-      agent.expect_losses(order.value("seconds_between_losses", 0.0));
-      agent.checkpoint_settled(order.at("epoch"), type == "committed");
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) {
+      housekeeper.expect_losses(order.value("seconds_between_losses", 0.0));
+      housekeeper.checkpoint_settled(order.at("epoch"), type == "committed");
     });
   } else if (type == "pause" || type == "go_on") {
     Epoch epoch = 0;
-    threads_->with_agent([&](Agent& agent) { epoch = agent.pause(type == "pause"); });
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) { epoch = housekeeper.pause(type == "pause"); });
     if (type == "pause" && domain_.index == 0) tell({{"type", "paused"}, {"epoch", epoch}});
   } else if (type == "notice") {
     libraries_->take(true);
   } else if (type == "salvage") {
-    threads_->with_agent([&](Agent& agent) { agent.salvage(order.at("epoch")); });
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.salvage(order.at("epoch")); });
   } else if (type == "group_returned") {
-    threads_->with_agent([&](Agent& agent) { agent.group_returned(order); });
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.group_returned(order); });
   } else if (type == "mail_ready" || type == "mail_unsent") {
-    threads_->with_agent([&](Agent& agent) {
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) {
       for (const std::uint32_t serial : order.at("serials"))
-        agent.mail_answered(serial, type == "mail_ready");
+        housekeeper.mail_answered(serial, type == "mail_ready");
     });
   } else if (type == "ask") {
     const nlohmann::json& what = order.at("what");

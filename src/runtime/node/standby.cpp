@@ -13,11 +13,11 @@ constexpr std::chrono::milliseconds gather_interval{2};
 
 }  // namespace
 
-Standby::Standby(Domain& domain, Agent& agent, const WorkerPool::Shared& shared)
+Standby::Standby(Domain& domain, Housekeeper& housekeeper, const WorkerPool::Shared& shared)
     : clock_(domain.clock),
       shared_(shared),
-      first_(domain, agent, domain.scheduler.workers() + 1),
-      second_(domain, agent, domain.scheduler.workers() + 2) {
+      first_(domain, housekeeper, domain.scheduler.workers() + 1),
+      second_(domain, housekeeper, domain.scheduler.workers() + 2) {
   if (!domain.alone())
     start_patiently([&] { thread_ = std::jthread([this](const std::stop_token& stop) { stand_by(stop); }); });
 }

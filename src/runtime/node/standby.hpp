@@ -15,7 +15,7 @@ namespace troth::runtime {
 
 class Standby {
  public:
-  Standby(Domain& domain, Agent& agent, const WorkerPool::Shared& shared);
+  Standby(Domain& domain, Housekeeper& housekeeper, const WorkerPool::Shared& shared);
 
   // The progress thread calls these around each turn. The poller is its own until the turn ends.
   std::optional<Poller>& begin_turn();
@@ -24,8 +24,8 @@ class Standby {
 
  private:
   struct Hand {
-    Hand(Domain& domain, Agent& agent, std::uint32_t thread)
-        : flow(domain, thread), poller(agent.make_poller(flow)) {}
+    Hand(Domain& domain, Housekeeper& housekeeper, std::uint32_t thread)
+        : flow(domain, thread), poller(housekeeper.make_poller(flow)) {}
 
     Dataflow flow;
     std::optional<Poller> poller;

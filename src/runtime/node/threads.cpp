@@ -122,15 +122,15 @@ void Threads::work(std::uint32_t thread) {
 }
 
 void Threads::serve() {
-  const rma::Transport* const transport = agent_->messenger().transport();
+  const rma::Transport* const transport = housekeeper_->messenger().transport();
   Prefaulter prefaulter(domain_, crowded_);
-  Standby standby(domain_, *agent_, wakeups_.shared());
+  Standby standby(domain_, *housekeeper_, wakeups_.shared());
   SpinBrake brake;
   for (Duration waited{}; !wakeups_.shared().stopping.load();) {
     prefaulter.tend();
     WorkerPool::Rest rest = pool_.make_progress(standby.begin_turn());
     if (standby.end_turn()) continue;
-    const rma::Traffic traffic = agent_->messenger().traffic();
+    const rma::Traffic traffic = housekeeper_->messenger().traffic();
     const Instant turn_ended = domain_.clock.now();
     const Duration pause = brake.pause_after_turn(waited, traffic.bytes_sent + traffic.bytes_received);
     if (pause != Duration{}) rest = {turn_ended + pause, false};

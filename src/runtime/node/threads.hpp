@@ -48,13 +48,13 @@ class Wakeups final : public Signals {
 class Threads final : private Processor {
  public:
   // `agent` is null in every node but the first.
-  Threads(Domain& domain, Wakeups& wakeups, const NumaLayout& numa, Agent* agent, bool crowded)
+  Threads(Domain& domain, Wakeups& wakeups, const NumaLayout& numa, Housekeeper* housekeeper, bool crowded)
       : domain_(domain),
         wakeups_(wakeups),
         numa_(numa),
-        agent_(agent),
+        housekeeper_(housekeeper),
         crowded_(crowded),
-        pool_(domain, *this, wakeups.shared(), agent, crowded) {}
+        pool_(domain, *this, wakeups.shared(), housekeeper, crowded) {}
 
   void start_workers(std::uint32_t node);
   // Makes the calling thread the progress thread, until stop().
@@ -65,8 +65,8 @@ class Threads final : private Processor {
 
   // For other threads that need the agent.
   template <class Use>
-  void with_agent(const Use& use) {
-    while (!pool_.try_with_agent(use)) std::this_thread::sleep_for(std::chrono::microseconds(20));
+  void with_housekeeper(const Use& use) {
+    while (!pool_.try_with_housekeeper(use)) std::this_thread::sleep_for(std::chrono::microseconds(20));
     wakeups_.wake_agent();
   }
 
@@ -80,7 +80,7 @@ class Threads final : private Processor {
   Domain& domain_;
   Wakeups& wakeups_;
   const NumaLayout& numa_;
-  Agent* const agent_;
+  Housekeeper* const housekeeper_;
   const bool crowded_;
   WorkerPool pool_;
   std::vector<std::thread> workers_;

@@ -48,10 +48,10 @@ bool WorkerPool::has_free_core() const {
 // Whoever keeps house may be slow, so nobody waits for a turn.
 void WorkerPool::keep_house(Instant time) {
   const bool due = time - house_kept_at_.load(std::memory_order_relaxed) >= housekeeping_interval;
-  if ((!due && !agent_->messenger().has_mail()) || !agent_lock_.try_lock()) return;
-  const std::lock_guard hold(agent_lock_, std::adopt_lock);
+  if ((!due && !housekeeper_->messenger().has_mail()) || !housekeeper_lock_.try_lock()) return;
+  const std::lock_guard hold(housekeeper_lock_, std::adopt_lock);
   house_kept_at_.store(time, std::memory_order_relaxed);
-  agent_->pump(true);
+  housekeeper_->pump(true);
 }
 
 // The kernel serves the callers of one epoll set in turn, and a sweep reads every port. Nobody waits for a
@@ -151,7 +151,7 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
 bool WorkerPool::drive_bulk(Own& own, Instant time) {
   if (domain_.peer_loads.has_priorities.load(relaxed) || domain_.uplink.slow.load(relaxed))
     return own.poller->drive();
-  const auto moved = [transport = agent_->messenger().transport()] {
+  const auto moved = [transport = housekeeper_->messenger().transport()] {
     const rma::Traffic traffic = transport->traffic();
     return traffic.bytes_sent + traffic.bytes_received;
   };
@@ -164,12 +164,12 @@ bool WorkerPool::drive_bulk(Own& own, Instant time) {
 
 // This worker may be gone for a long task, so writing that is left over goes to a core that is free.
 void WorkerPool::hand_over_writing(Instant time) {
-  if (has_free_core() && agent_->messenger().transport()->next_deadline() < time + soon)
+  if (has_free_core() && housekeeper_->messenger().transport()->next_deadline() < time + soon)
     domain_.signals.wake_agent();
 }
 
 WorkerPool::Own WorkerPool::enrol(Worker& worker, std::uint32_t thread) const {
-  return {worker, thread, agent_ != nullptr ? agent_->make_poller(worker) : std::nullopt,
+  return {worker, thread, housekeeper_ != nullptr ? housekeeper_->make_poller(worker) : std::nullopt,
           StealBackoff(domain_.scheduler.workers())};
 }
 
@@ -299,7 +299,7 @@ bool WorkerPool::fall_asleep(Own& own) {
     return false;
   }
   // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
-  const bool was_watching = agent_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
+  const bool was_watching = housekeeper_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
   if (was_watching) shared_.worker_pumped_at.store({}, std::memory_order_relaxed);
   const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
   if (all_at_rest || (has_rounds() ? is_round_done() : was_watching && !crowded_))
@@ -311,9 +311,9 @@ WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
   if (poller && (!has_rounds() || begin_round(now()) || domain_.has_failed())) poller->drive();
   // A worker that is keeping house may have lost its core, and the network must not wait for it.
   Instant deadline = now() + soon;
-  if (const std::unique_lock hold(agent_lock_, std::try_to_lock); hold) {
-    agent_->pump();
-    deadline = agent_->next_deadline();
+  if (const std::unique_lock hold(housekeeper_lock_, std::try_to_lock); hold) {
+    housekeeper_->pump();
+    deadline = housekeeper_->next_deadline();
   }
   const Instant time = now();
   if (has_rounds() && !domain_.has_failed()) {
@@ -328,7 +328,7 @@ WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
                         !has_free_core();
   left_to_workers_.store(attended);
   const bool undisturbed = (attended || crowded_) && domain_.scheduler.sleepers() == 0;
-  gap_ = undisturbed ? std::min<Duration>(2 * gap_, longest_gap) : Agent::tick;
+  gap_ = undisturbed ? std::min<Duration>(2 * gap_, longest_gap) : Housekeeper::tick;
   if (attended) {
     deadline = time + gap_;
   } else if (!domain_.scheduler.all_asleep()) {

@@ -8,7 +8,7 @@
 
 #include <mutex>
 
-#include "runtime/node/agent.hpp"
+#include "runtime/node/housekeeper.hpp"
 #include "runtime/task/steal_backoff.hpp"
 
 namespace troth::runtime {
@@ -61,8 +61,12 @@ class WorkerPool {
   };
 
   // `agent` is null in every node but the first. Idle workers of a `crowded` host sleep at once.
-  WorkerPool(Domain& domain, Processor& processor, Shared& shared, Agent* agent, bool crowded)
-      : domain_(domain), processor_(processor), shared_(shared), agent_(agent), crowded_(crowded) {}
+  WorkerPool(Domain& domain, Processor& processor, Shared& shared, Housekeeper* housekeeper, bool crowded)
+      : domain_(domain),
+        processor_(processor),
+        shared_(shared),
+        housekeeper_(housekeeper),
+        crowded_(crowded) {}
 
   Own enrol(Worker& worker, std::uint32_t thread) const;
   // Runs tasks until the worker falls asleep. Call it again once that has been woken, unless it returns
@@ -73,12 +77,12 @@ class WorkerPool {
 
   // Returns false if another thread is keeping house.
   template <class Use>
-  bool try_with_agent(const Use& use) {
-    const std::unique_lock hold(agent_lock_, std::try_to_lock);
-    if (hold) use(*agent_);
+  bool try_with_housekeeper(const Use& use) {
+    const std::unique_lock hold(housekeeper_lock_, std::try_to_lock);
+    if (hold) use(*housekeeper_);
     return hold.owns_lock();
   }
-  [[nodiscard]] bool is_keeping_house() const { return agent_lock_.is_held(); }
+  [[nodiscard]] bool is_keeping_house() const { return housekeeper_lock_.is_held(); }
 
  private:
   [[nodiscard]] Instant now() const { return domain_.clock.now(); }
@@ -104,14 +108,14 @@ class WorkerPool {
   Domain& domain_;
   Processor& processor_;
   Shared& shared_;
-  Agent* const agent_;
+  Housekeeper* const housekeeper_;
   const bool crowded_;
-  Duration gap_ = Agent::tick;  // between the progress thread's looks
+  Duration gap_ = Housekeeper::tick;  // between the progress thread's looks
   alignas(64) std::atomic<Instant> lookout_until_{};
   std::atomic<Instant> round_ends_at_{};
   alignas(64) std::atomic<Instant> house_kept_at_{};
-  SpinLock agent_lock_;                       // guards *agent_, which no task or value waits for
-  std::atomic<bool> left_to_workers_{false};  // the agent's thread is not watching the network
+  SpinLock housekeeper_lock_;                 // guards *housekeeper_, which no task or value waits for
+  std::atomic<bool> left_to_workers_{false};  // the housekeeper's thread is not watching the network
   std::atomic<bool> watching_{false};         // a worker is in watch_network()
 };
 

@@ -155,7 +155,7 @@ bool CopyCache::uncache_oldest() {
 void CopyCache::evict(LockedLink link) {
   count_copy(*link->details.load(relaxed), 0);
   Cell& cell = link.cell();
-  // The supervisor would fetch the job's result again and again, and never see it.
+  // The conductor would fetch the job's result again and again, and never see it.
   if (cell.address == root_address) return;
   link->evicted = true;
   Parcel* copy = nullptr;

@@ -1,5 +1,5 @@
 // Turns resting parcels cold, the least recently used first, and warm again. It is for one thread at a time;
-// budget/steward.hpp says when.
+// budget/disk_worker.hpp says when.
 #pragma once
 
 #include "runtime/store/block_store.hpp"

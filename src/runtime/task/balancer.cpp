@@ -1,8 +1,8 @@
 #include "runtime/task/balancer.hpp"
 
+#include "runtime/place/steal_policy.hpp"
 #include "runtime/promise/shipping.hpp"
 #include "runtime/task/cut.hpp"
-#include "runtime/task/steal_policy.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -7,9 +7,9 @@
 // them.
 #pragma once
 
+#include "runtime/place/load_reporter.hpp"
+#include "runtime/place/offers.hpp"
 #include "runtime/promise/dataflow.hpp"
-#include "runtime/task/load_reporter.hpp"
-#include "runtime/task/offers.hpp"
 
 namespace troth::runtime {
 

@@ -67,7 +67,7 @@ class Residents {
 
   ThreadContext& context_;
   const std::uint32_t thread_;
-  Tally& count_;
+  OwnCount& count_;
   Coroutine* newest_ = nullptr;
   std::int64_t fair_share_ = 0;  // up to this many, it need not look at the others
   std::array<std::optional<std::uint32_t>, 64> brief_at_{};

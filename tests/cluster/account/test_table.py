@@ -17,7 +17,7 @@ from lives.test_set_aside import SetAsideCase
 from mail.test_mail import PEN_PAL, MailCase
 from test_checkpoints import ChainCase
 
-ACCOUNT = pathlib.Path(__file__).resolve().parents[3] / "src/keeper/coordinator/account.hpp"
+ACCOUNT = pathlib.Path(__file__).resolve().parents[3] / "src/keeper/coordinator/machines/account.hpp"
 OLD = ("m0", "m1", "m2")
 
 

@@ -5,7 +5,7 @@
 #include <random>
 
 #include "control/process.hpp"
-#include "keeper/coordinator/job_crew.hpp"
+#include "keeper/coordinator/attempts/job_crew.hpp"
 #include "keeper/groups/crew_tree.hpp"
 #include "keeper/node/domain_process.hpp"
 

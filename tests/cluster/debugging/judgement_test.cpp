@@ -5,8 +5,8 @@
 
 #include "cli/trace/trace_store.hpp"
 #include "control/policy.hpp"
-#include "keeper/coordinator/efficiency.hpp"
-#include "keeper/coordinator/job_progress.hpp"
+#include "keeper/coordinator/attempts/efficiency.hpp"
+#include "keeper/coordinator/attempts/job_progress.hpp"
 #include "runtime/domain/claimed_progress.hpp"
 
 namespace troth {

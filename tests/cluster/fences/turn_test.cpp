@@ -1,4 +1,4 @@
-#include "keeper/coordinator/turn.hpp"
+#include "keeper/coordinator/machines/turn.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
 // The rules by which jobs share machines, on examples and on generated streams of jobs.
-#include "keeper/coordinator/allotment.hpp"
+#include "keeper/rules/allotment.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "keeper/coordinator/turn.hpp"
+#include "keeper/coordinator/machines/turn.hpp"
 
 namespace troth::keeper {
 namespace {

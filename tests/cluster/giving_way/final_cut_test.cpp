@@ -1,4 +1,4 @@
-#include "keeper/coordinator/final_cut.hpp"
+#include "keeper/rules/final_cut.hpp"
 
 #include <gtest/gtest.h>
 

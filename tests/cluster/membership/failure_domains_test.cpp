@@ -5,7 +5,7 @@
 #include <random>
 
 #include "control/policy.hpp"
-#include "keeper/coordinator/copy_rota.hpp"
+#include "keeper/coordinator/files/copy_rota.hpp"
 
 namespace troth::keeper {
 namespace {

@@ -1,5 +1,5 @@
 // Generated queues of sound and faulty jobs, on machines that fail in generated ways.
-#include "keeper/coordinator/placement.hpp"
+#include "keeper/rules/placement.hpp"
 
 #include <gtest/gtest.h>
 

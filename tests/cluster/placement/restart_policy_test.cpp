@@ -1,5 +1,5 @@
 // One job's attempts on seeded machines, with faults of its own, of some machines, or that pass.
-#include "keeper/coordinator/restart_policy.hpp"
+#include "keeper/rules/restart_policy.hpp"
 
 #include <gtest/gtest.h>
 

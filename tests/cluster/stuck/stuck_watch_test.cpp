@@ -1,4 +1,4 @@
-#include "keeper/coordinator/stuck_watch.hpp"
+#include "keeper/rules/stuck_watch.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // Which machines a job seats and which it leaves out, given what they report.
-#include "runtime/task/machine_choice.hpp"
+#include "runtime/place/machine_choice.hpp"
 
 #include <gtest/gtest.h>
 

@@ -115,7 +115,7 @@ inline serve(peer) {
   answered[peer] = 1
 }
 
-proctype Steward() {
+proctype DiskWorker() {
   bit slow;
   byte evictions;
 end:
@@ -129,7 +129,7 @@ end:
 init {
   atomic {
     c_code { now.fault = atoi(getenv("FAULT")); };
-    run Task(); run Peer(0); run Peer(1); run Poller(); run Steward()
+    run Task(); run Peer(0); run Peer(1); run Poller(); run DiskWorker()
   };
   timeout;
   assert(done == 3 && pins == 0 && attaches == ended_reads)

@@ -1,0 +1,498 @@
+// A job's attempts: when one starts, commits a checkpoint, and stops.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <iterator>
+#include <regex>
+#include <sstream>
+
+#include "keeper/coordinator/attempts/job.hpp"
+#include "keeper/node/packed_layout.hpp"
+#include "launch/resuming.hpp"
+
+namespace troth::keeper {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
+constexpr Duration longest_wait_for_checkpoint = 10min;
+constexpr Duration partition_patience = 2min;
+constexpr Duration straggler_patience = 3s;
+
+// An identity is words with spaces between, in quotes.
+std::string words_only_in(const std::string& identity, const std::string& other) {
+  const auto words_of = [](std::string text) {
+    std::erase(text, '"');
+    std::istringstream words(text);
+    return std::set<std::string>(std::istream_iterator<std::string>(words), {});
+  };
+  Names own;
+  std::ranges::set_difference(words_of(identity), words_of(other), std::back_inserter(own));
+  return own.empty() ? "fewer libraries" : fmt::format("{}", fmt::join(own, ", "));
+}
+
+// The program and libraries that are not the same in both. Other words describe the processor.
+std::string code_that_differs(const std::string& identity, const std::string& other) {
+  static const std::regex code(R"((program|glibc|[^ =]*\.so[^ =]*)=)");
+  const std::string words = words_only_in(identity, other) + ' ' + words_only_in(other, identity);
+  const std::set<std::string> names(std::sregex_token_iterator(words.begin(), words.end(), code, 1), {});
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+// One that the job has been using all the same is not at fault.
+void Job::bench(const Names& machines) {
+  for (const std::string& name : machines) {
+    if (std::ranges::count(current_->run.working(), name) > 0) continue;
+    log_line(
+        fmt::format("{} sits out, since job {} fails there and runs elsewhere", name, record_.submission.id));
+    leadership_.roster.sit_out(name, RestartPolicy::least_bench);
+  }
+}
+
+Order Job::idle_order() const {
+  Order order = whole_order();
+  if (!crew_.machines().empty()) return order;
+  order.submission = {.id = saved_.submission.id, .command = saved_.submission.command};
+  // A keeper that has no coordinator lists its jobs from their orders.
+  constexpr std::size_t longest_whole_command = 1024;
+  if (Names& command = order.submission.command; to_text(command).size() > longest_whole_command)
+    command = {command.front(), "..."};
+  order.whereabouts = {};
+  return order;
+}
+
+Order Job::whole_order() const {
+  return {.submission = saved_.submission,
+          .life = saved_.life,
+          .submitted_at = saved_.submitted_at,
+          .attempt = saved_.attempts,
+          .narrowings = saved_.narrowings,
+          .whereabouts = whereabouts(),
+          .restore = record_.checkpoint,
+          .killing_kinds = record_.child_deaths.killing_kinds,
+          .is_trunk = allows_groups()};
+}
+
+void Job::begin_attempt(Placement::Choice choice) {
+  Order order = whole_order();
+  order.machines = std::move(choice.machines);
+  order.working = choice.working;
+  order.has_mail = count_letters(false) + count_letters(true) > 0;
+  order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_unsaved_groups());
+  const Names with_groups = machines_with_groups();
+  order.inherits_groups = order.is_trunk && (record_.groups.out > 0 || !with_groups.empty());
+  if (crew_.wants_narrow_trunk())
+    order.job_width = static_cast<std::uint32_t>(std::max<std::size_t>(crew_.count_staying(), 1));
+  for (const std::string& name : order.machines)
+    order.boots.push_back(leadership_.roster.find(name)->report.member.boot);
+  for (const Copy& copy : record_.copies) {
+    if (leadership_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
+  }
+  up_when_missed_.reset();
+  restarts_.note_attempt();
+  found_.reset();
+  delivery_.reset();
+  mover_.reset();
+  order.attempt = ++record_.attempts;
+  note_casualties();  // some may have been given up since the last attempt stopped
+  earlier_.insert(latest_.begin(), latest_.end());
+  if (!order.is_trunk) earlier_.insert(with_groups.begin(), with_groups.end());
+  latest_ = order.machines;
+  latest_began_ = now();
+  enter_in_history(order);
+  order.narrowings = record_.narrowings;
+  order.token = security::random_hex(8);
+  record_.state = "running";
+  current_ = std::make_unique<Current>(Current{Run(leadership_.roster, order),
+                                               now(),
+                                               {.attempt = order.attempt, .committed = order.restore},
+                                               JobProgress(record_.checkpoint_effort)});
+  current_->on_trial = choice.from_root;
+  record_.cores = current_->run.cores(own_machines());
+  waiting_ = "starting an attempt";
+  log_line(
+      fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
+  save([this, attempt = order.attempt] {
+    if (current_ && current_->run.order().attempt == attempt) order_attempt();
+  });
+}
+
+void Job::drive() {
+  const Run& run = current_->run;
+  if (record_.identity.empty() && !current_->identity.empty() && count_letters(true) > 0) {
+    record_.identity = current_->identity;  // later attempts must round as its emitted files did
+    save();
+  }
+  if (handle_trouble() || gives_way() || awaits_parts()) return;
+  if (current_->domains == 0) return lay_out();
+  if (current_->identity.empty() && !check_identities()) return;
+  note_running();
+  if (now() > current_->began + straggler_patience) leadership_.roster.check_in_turn(run.order().machines);
+  const std::string suspect = leadership_.roster.suspect_among(run.order().machines);
+  waiting_ = suspect.empty() ? "" : "checking whether " + suspect + " is alive";
+  if (current_->signal.paused) waiting_ = "saving its work, since " + demand().value_or(Demand()).reason;
+
+  const Share& root = *run.share_of(0);
+  if (root.result.hash.empty()) {
+    const std::string stuck = restarts_.judge_stillness(current_->tally.stillness, now());
+    return stuck.empty() ? settle_checkpoint() : stop(stuck);
+  }
+  current_->signal.finishing = true;
+  current_->figures = root.figures;
+  note_groups(root.figures.value("groups", GroupTally()));
+  record_.groups.out = record_.groups.tasks = 0;
+  publish(signal_prefix, current_->signal);
+  std::vector<Blob> segments;
+  segments.reserve(root.segments.size());
+  for (const auto& [segment, writer] : root.segments) segments.push_back(segment);
+  keep_result(root.result, segments);
+  result_->at(root.result.hash).hint(run.order().machines.front());
+  for (const auto& [segment, writer] : root.segments) result_->at(segment.hash).hint(writer);
+  finish();
+}
+
+bool Job::handle_trouble() {
+  const Run& run = current_->run;
+  // A result that has been computed stands, whatever has happened to the other nodes since.
+  const Share* root = run.share_of(0);
+  if (root != nullptr && !root->result.hash.empty() && !current_->identity.empty()) return false;
+
+  std::vector<Finding> findings = run.findings();
+  const std::string lost = run.lost_machine();
+  if (findings.empty() && (lost.empty() || changes_spare())) return false;
+  handle(std::move(findings), lost);
+  return true;
+}
+
+void Job::handle(std::vector<Finding> findings, const std::string& lost) {
+  using Step = RestartPolicy::Step;
+  const Run& run = current_->run;
+  Roster& roster = leadership_.roster;
+  const RestartPolicy::Decision decision =
+      restarts_.decide({.now = now(),
+                        .fleet = roster.fleet(),
+                        .working = run.working(),
+                        .findings = std::move(findings),
+                        .lost = lost,
+                        .unaudited = run.first_without(&Share::audited, run.order().working),
+                        .has_suspect = !roster.suspect_among(run.order().machines).empty(),
+                        .some_started = run.count_with(&Share::started) > 0,
+                        .all_started = !current_->identity.empty(),
+                        .restored = current_->restores,
+                        .is_narrow_trunk = crew_.wants_narrow_trunk(),
+                        .was_given_parts = current_->was_given_parts});
+  not_before_ = now() + decision.delay;
+  if (decision.doubts_inputs) inputs_->doubt(run.working());
+  roster.sit_out(decision.sits_out, decision.bench);
+  for (const std::string& name : decision.examined) roster.examine(name);
+  switch (decision.step) {
+    case Step::wait:
+      return;
+    case Step::audit:
+      if (!std::exchange(current_->signal.failing, true)) publish(signal_prefix, current_->signal);
+      return set_waiting(decision.reason);
+    case Step::fail:
+      return fail(decision.reason);
+    case Step::ungroup:
+      return ungroup(decision.reason);
+    case Step::restart_on_more:
+      if (record_.checkpoint.attempt != record_.attempts)
+        current_->domains = 0;  // keep the checkpoint's order
+      break;
+    case Step::restart_wide:
+      crew_.widen_trunk();
+      break;
+    case Step::restart_from_root:
+      record_.checkpoint = {};
+      record_.checkpoint_seconds = 0;
+      break;
+    case Step::restart_with_copies:
+      record_.places_inputs = false;
+      ++record_.narrowings;
+      return give_way(decision.reason);
+    case Step::restart:
+      if (!lost.empty() || !decision.sits_out.empty()) note_wasted_start();
+      break;
+  }
+  stop(decision.reason);
+}
+
+// No task may run twice at once, and a machine that this attempt leaves out may be slow to stop.
+bool Job::awaits_earlier_nodes() {
+  std::erase_if(earlier_, [this](const std::string& name) {
+    const Roster::Entry* const entry = leadership_.roster.find(name);
+    if (entry == nullptr || entry->state == "down") return true;
+    const auto share = entry->report.shares.find(record_.submission.id);
+    if (share == entry->report.shares.end()) return entry->state == "up";
+    if (!current_->run.order().is_trunk && !share->second.group_pids.empty()) return false;
+    return share->second.pids.empty() || share->second.token == current_->run.order().token;
+  });
+  if (!earlier_.empty()) waiting_ = "waiting for its earlier nodes on " + *earlier_.begin() + " to stop";
+  return !earlier_.empty();
+}
+
+void Job::lay_out() {
+  const Run& run = current_->run;
+  if (const std::string late = run.first_without(&Share::prepared, run.order().machines.size());
+      !late.empty()) {
+    examine_straggler(late, &Share::prepared);
+    return set_waiting(record_.submission.shared_inputs.empty()
+                           ? "sending the program and inputs to " + late
+                           : late + " is fetching the program, or opening the shared inputs");
+  }
+  if (awaits_earlier_nodes()) return;
+  Layout layout = run.lay_out(security::random_hex(32));
+  if (current_->on_trial) {
+    layout.restore.clear();
+    layout.spreads.clear();
+  } else if (layout.restore.empty() && run.order().restore.attempt > 0 && awaits_checkpoint()) {
+    return;
+  }
+  current_->restores = !layout.restore.empty();
+  if (current_->restores) {
+    current_->restored_seconds = record_.checkpoint_seconds;
+    history().note_origin(record_.checkpoints, record_.checkpoint_at);
+  } else {
+    history().note_origin(0, 0);
+  }
+  current_->domains = static_cast<std::uint32_t>(layout.domains.size());
+  publish(layout_prefix, pack_layout(layout));
+}
+
+// A link that loses most packets, or is very thin, still carries heartbeats.
+void Job::examine_straggler(const std::string& machine, bool Share::*step) {
+  const Run& run = current_->run;
+  const Duration patience = straggler_patience + 10 * leadership_.tree.allowance();
+  if (now() < std::max(current_->began, current_->examined_at) + patience) return;
+  current_->examined_at = now();
+  if (2 * run.count_with(step) >= run.order().working) leadership_.roster.examine(machine);
+}
+
+// A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
+// cost. That takes at most twice as long as knowing whether they will return.
+bool Job::awaits_checkpoint() {
+  const Roster& roster = leadership_.roster;
+  const std::size_t up = roster.count_up();
+  if (!root_at_) {
+    searches_ = 0;
+    missed_at_ = now();
+    const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
+    // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
+    const Duration least = partners_wanted(roster.entries().size()) > 1 ? partition_patience : 0s;
+    root_at_ = now() +
+               std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
+  }
+  // From now on, order_attempt() asks every machine.
+  const std::string& problem = current_->moving_problem;
+  if (++searches_ == 1 && current_->run.order().working < up) {
+    stop("a machine that was left out may have the rest of the checkpoint");
+  } else if (!problem.empty() && crew_.wants_narrow_trunk() && record_.checkpoint_working > 1) {
+    crew_.try_wide_trunk();
+    stop("its checkpoint has not reached one machine, since " + problem);
+  } else if (!problem.empty() && (searches_ < least_searches || now() < *root_at_)) {
+    not_before_ = now() + 1s;
+    stop("its checkpoint has not reached its machines, since " + problem);
+    placement_.prefer(checkpointed_on_, checkpointed_on_.size());
+  } else if (up < roster.entries().size() && now() < *root_at_) {
+    not_before_ = *root_at_;
+    up_when_missed_ = up;
+    stop(
+        fmt::format("machines that are down may have the rest of the checkpoint; unless they return within "
+                    "{} s, the job starts from its root",
+                    std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count()));
+  } else {
+    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
+                         record_.submission.id));
+  }
+  return current_->ending.has_value();
+}
+
+bool Job::check_identities() {
+  const Run& run = current_->run;
+  if (const std::string late = run.first_without(&Share::started, run.order().working); !late.empty()) {
+    waiting_ = "starting the nodes of " + late;
+    if (now() < current_->began + straggler_patience) return false;
+    if (run.count_with(&Share::started) == 0) {
+      waiting_ = "the program has not yet called troth::run on any machine";
+      return false;
+    }
+    examine_straggler(late, &Share::started);
+    if (!std::exchange(current_->signal.started_somewhere, true)) publish(signal_prefix, current_->signal);
+    return false;
+  }
+  const Names identities = run.identities();
+  const std::string identity = record_.identity.empty() ? prevailing_identity(identities) : record_.identity;
+  std::string stranger;
+  for (std::size_t position = 0; position < identities.size(); ++position) {
+    if (identities[position] == identity) continue;
+    placement_.refuse(run.order().machines[position]);
+    stranger = fmt::format("{} is refused: its nodes have {} and the job's have {}",
+                           run.order().machines[position], words_only_in(identities[position], identity),
+                           words_only_in(identity, identities[position]));
+  }
+  if (!stranger.empty()) {
+    if (std::ranges::count(identities, identity) == 0 && record_.checkpoints == 0 &&
+        (count_letters(true) == 0 || record_.start_seconds < 0)) {
+      if (const std::string code = code_that_differs(identities.front(), identity); !code.empty()) {
+        fail(launch::changed_code_error(code));
+        return false;
+      }
+      if (count_letters(true) > 0) {
+        fail(launch::other_processors_error);
+        return false;
+      }
+      // The checkpoint came from an earlier cluster, whose machines were of another kind.
+      record_.checkpoint = {};
+      record_.identity.clear();
+      placement_.forget_refusals();
+      stop("the job starts from its root, since " + stranger);
+    } else {
+      refusal_ = stranger;
+      current_->domains = 0;  // keep the checkpoint's order
+      stop(stranger);
+    }
+    return false;
+  }
+  if (current_->restores) root_at_.reset();
+  current_->identity = identity;
+  if (record_.start_seconds < 0) {
+    record_.start_seconds = seconds();
+    save();  // the next coordinator must know that the program can start
+  }
+  bench(placement_.faults().note_start());
+  current_->signal.started = true;
+  publish(signal_prefix, current_->signal);
+  return true;
+}
+
+// The job may yet run out of memory, or get its machines back, so its checkpoint stays until it is overtaken.
+bool Job::spares_checkpoint() {
+  if (!current_->on_trial) return false;
+  if (current_->tally.tasks >= record_.checkpoint_effort.tasks) {
+    current_->on_trial = false;
+    placement_.note_fits();
+    return false;
+  }
+  if (placement_.has_enough(leadership_.roster.fleet())) {
+    give_way(stopped_to_grow);
+  } else {
+    current_->cuts.abandon(current_->tally.epoch, current_->signal);
+    publish(signal_prefix, current_->signal);
+  }
+  return true;
+}
+
+void Job::settle_checkpoint() {
+  const Tally& tally = current_->tally;
+  Cuts& cuts = current_->cuts;
+  // No task is undone twice, in case the job fills the disk itself.
+  if (cuts.should_regain_histories(tally, now()) && !current_->on_trial &&
+      record_.checkpoint_effort.tasks >= record_.undone_tasks) {
+    record_.undone_tasks = current_->progress.total().tasks + 1;
+    return stop("a disk has room again for histories that it refused, so the job goes back to save them");
+  }
+  const Order& order = current_->run.order();
+  if (cuts.has_failed(tally)) {
+    // Only at the first failure does a new attempt lose little.
+    if (!std::exchange(current_->failed_to_save, true) && tally.uncopied_epoch == tally.failed_epoch &&
+        order.machines.size() > order.working &&
+        placement_.replace_spare(order.machines.front(), order.machines.back(), leadership_.roster.fleet()) &&
+        !changes_spare())
+      return stop(order.machines.back() + " takes no copy of a checkpoint");
+    cuts.abandon(tally.failed_epoch, current_->signal);
+    publish(signal_prefix, current_->signal);
+  }
+  if (!cuts.is_safe(tally, order.working)) return;
+  if (!current_->signal.paused && now() < current_->committed_at + leadership_.commit_gap) return;
+  if (spares_checkpoint()) return;
+  record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
+  record_holders(order.machines);
+  record_.checkpoint_working = order.working;
+  record_.checkpoint_seconds =
+      current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
+  record_.checkpoint_at = unix_seconds();
+  current_->committed_at = now();
+  record_.checkpoint_effort = current_->progress.total();
+  root_at_.reset();
+  record_.identity = current_->identity;
+  if (cuts.commit(tally, now())) {
+    restarts_.note_checkpoint();
+    bench(placement_.faults().note_progress());
+  }
+  if (count_tasks() > record_.setback.tasks) record_.setback = {};
+  note_saved_groups();
+  placement_.note_fit(order.machines);
+  current_->failed_to_save = false;
+  crew_.note_commit();
+  ++record_.checkpoints;
+
+  save([this, checkpoint = record_.checkpoint] {
+    if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
+    checkpointed_on_ = current_->run.order().machines;
+    const std::optional<Demand> asked = demand();
+    if (follow(current_->cuts.give_way_at_commit(asked, checkpoint.epoch, current_->tally), asked)) return;
+    current_->signal.committed = checkpoint;
+    current_->signal.seconds_between_losses = seconds_between_losses(record_.history, unix_seconds());
+    publish(signal_prefix, current_->signal);
+  });
+}
+
+// Requires: every machine has started its nodes.
+void Job::note_running() {
+  const std::int64_t restored = current_->restores ? current_->run.share_of(0)->restored_tasks : 0;
+  if (restored < 0) return;
+  if (!current_->running_since) current_->running_since = now();
+  history().note_running(static_cast<std::uint64_t>(restored), unix_seconds());
+  current_->progress.note_restored(static_cast<std::uint64_t>(restored));
+}
+
+void Job::note_casualties() {
+  std::vector<History::Casualty> casualties;
+  for (const std::string& name : latest_) {
+    if (const Roster::Entry* entry = leadership_.roster.find(name);
+        entry != nullptr && entry->given_up_at > 0)
+      casualties.push_back(
+          {name, entry->heard_before_that, entry->given_up_at, entry->given_up < latest_began_});
+  }
+  history().note_casualties(std::move(casualties));
+}
+
+void Job::stop(std::string reason, Ending::Kind kind) {
+  if (!current_->ending) current_->ending = {std::move(reason), kind};
+}
+
+void Job::close_attempt(const Ending& ending) {
+  const std::string& reason = ending.reason;
+  history().end(reason, unix_seconds());
+  note_casualties();
+  if (!reason.empty())
+    log_line(fmt::format("job {}: attempt {} stops: {}", record_.submission.id, record_.attempts, reason));
+  last_failure_ = waiting_ = reason;
+  note_spent(current_->tally);
+  // The order that matters is the one in which the checkpoint was made.
+  if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
+    placement_.prefer(current_->run.order().machines, current_->run.order().working);
+  if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->run.order().token);
+  current_.reset();
+  result_.reset();
+  delivery_.reset();
+  mover_.reset();
+  sheltered_version_ = 0;
+  shelters_at_ = now() + tick_period;  // the next attempt usually begins first
+  Order idle = idle_order();
+  idle.gave_way = ending.kind == Ending::Kind::gives_way;
+  idle.stopped_because = reason.substr(0, reason.find('\n'));
+  publish(order_prefix, idle);
+  publish(layout_prefix, nullptr);
+  crew_version_ = 0;
+  review_crew();
+  if (!reason.empty()) save();  // a job that ends saves by itself
+  leadership_.wake();
+}
+
+}  // namespace troth::keeper

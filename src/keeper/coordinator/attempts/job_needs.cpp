@@ -1,0 +1,78 @@
+// A job's rows in the account; see account.hpp.
+#include <algorithm>
+#include <numeric>
+
+#include "keeper/coordinator/attempts/job.hpp"
+#include "keeper/coordinator/machines/account.hpp"
+#include "keeper/coordinator/stored_job.hpp"
+
+namespace troth::keeper {
+
+namespace {
+
+// Of the largest machines that are up, as many as a job with --machines `most` may have.
+std::uint64_t memory_of(const Fleet& fleet, std::size_t most, bool including_retiring) {
+  std::vector<std::uint64_t> budgets;
+  for (const Standing& machine : fleet) {
+    if (machine.up && (including_retiring || !machine.retiring)) budgets.push_back(machine.memory_bytes);
+  }
+  std::ranges::sort(budgets, std::greater());
+  if (most > 0) budgets.resize(std::min(most, budgets.size()));
+  return std::reduce(budgets.begin(), budgets.end());
+}
+
+}  // namespace
+
+void Job::list_needs(Account& account) {
+  using enum Need::Kind;
+  const std::string& id = record_.submission.id;
+  if (mailbox_) mailbox_->list_needs(account);
+  // Until its job is to be recorded as done, a result can be made again.
+  if (result_ && (record_.state == "done" || account.parting() != Parting::forget))
+    result_->list_needs(account, result, ended() ? keeper::kept_files(saved_) : std::vector<KeptFile>());
+  if (ended()) return;
+  if (accepted_ || writes_ > 0 || account.parting() != Parting::forget)
+    inputs_->list_need(account, {inputs, id, machines_of(saved_.copies)});
+
+  const Roster& roster = leadership_.roster;
+  account.enter({group, id, crew_.machines()});
+  if (current_) {
+    if (const Names& machines = current_->run.order().machines; account.concerns(machines)) {
+      account.enter({Need::Kind::attempt, id, machines,
+                     can_move() ? "runs there until it has saved its work" : "runs there until it ends"});
+    }
+  } else if (account.parting() == Parting::retire && accepted_) {
+    if (const Fleet fleet = roster.fleet();
+        placement_.needs_retiring(fleet) && placement_.has_enough(fleet)) {
+      account.enter({Need::Kind::attempt, id, placement_.candidates(fleet),
+                     "cannot go on with the machines that stay"});
+    } else if (const std::uint64_t left = memory_of(fleet, record_.submission.machines, false);
+               left < std::min(shelter_.memory_bytes, memory_of(fleet, record_.submission.machines, true))) {
+      account.enter({Need::Kind::attempt,
+                     id,
+                     {account.machines().begin(), account.machines().end()},
+                     "has saved more than the machines that stay have memory for, and must run to try them"});
+    }
+  }
+
+  // An attempt that runs has loaded its checkpoint, and makes the next.
+  if (record_.checkpoint.attempt == 0 || (current_ && account.parting() == Parting::forget)) return;
+  Need whole{checkpoint, id, checkpointed_on_, waiting_};
+  for (const JobRecord* const each : {&record_, &saved_})
+    std::ranges::copy(each->checkpointed_on, std::back_inserter(whole.holders));
+  std::erase_if(whole.holders, [&](const std::string& name) { return !account.machines().contains(name); });
+  whole.is_being_checked = account.parting() == Parting::forget && shelter_.version != roster.version();
+  whole.may_spread = !current_ && shelter_.version != roster.version();
+  whole.is_settled = writes_ == 0 && whole.holders.empty();
+  if (shelter_.holders.empty()) account.enter(whole);
+  for (const Names& holders : shelter_.holders) {
+    Need part = whole;
+    std::ranges::copy(holders, std::back_inserter(part.holders));
+    std::ranges::copy_if(holders, std::back_inserter(part.checked), [&](const std::string& name) {
+      return roster.is_up(name) && roster.find(name)->report.member.boot == shelter_.boots.at(name);
+    });
+    account.enter(part);
+  }
+}
+
+}  // namespace troth::keeper

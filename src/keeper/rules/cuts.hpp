@@ -1,0 +1,49 @@
+// The checkpoints of one attempt, be it a job's or a group's: which are committed, and with which it gives
+// way. Nothing here touches a clock.
+#pragma once
+
+#include "control/records.hpp"
+#include "keeper/rules/final_cut.hpp"
+
+namespace troth::keeper {
+
+inline constexpr const char* stopped_to_grow = "more machines can join";
+
+[[nodiscard]] Demand demand_to_grow();
+// That of a notice has no deadline, which only the coordinator knows.
+[[nodiscard]] Demand demand_for(Leave leave, std::string reason = "");
+
+class Cuts {
+ public:
+  explicit Cuts(Instant began = {}, std::int64_t settled_epoch = -1)
+      : saved_at_(began), settled_epoch_(settled_epoch) {}
+
+  // These two speak of a cut that is neither committed nor abandoned.
+  [[nodiscard]] bool has_failed(const Tally& tally) const { return tally.failed_epoch > settled_epoch_; }
+  [[nodiscard]] bool is_safe(const Tally& tally, std::size_t machines) const;
+  void abandon(std::int64_t epoch, Signal& signal) { signal.abandoned_epoch = settled_epoch_ = epoch; }
+  // Returns whether it shows that the work gets past whatever has stopped it before.
+  [[nodiscard]] bool commit(const Tally& tally, Instant now);
+
+  // Whether the latest cut began during the present pause.
+  [[nodiscard]] bool is_final(const Tally& tally, const Signal& signal) const {
+    return signal.paused && final_cut_.ends_with(tally.epoch, tally.final_epoch);
+  }
+
+  // Whether to go back to the last checkpoint, unless that has been done for the same tasks.
+  [[nodiscard]] bool should_regain_histories(const Tally& tally, Instant now) const;
+
+  enum class Outcome { goes_on, saved, unsaved };
+  // Pauses the attempt through `signal`. Of the `facts`, it knows those about checkpoints itself.
+  [[nodiscard]] Outcome give_way(const std::optional<Demand>& demand, FinalCut::Facts facts, Signal& signal);
+  [[nodiscard]] Outcome give_way_at_commit(const std::optional<Demand>& demand, std::int64_t epoch,
+                                           const Tally& tally) const;
+
+ private:
+  Instant saved_at_;
+  std::int64_t settled_epoch_;
+  std::optional<std::uint64_t> tasks_at_commit_;
+  FinalCut final_cut_;
+};
+
+}  // namespace troth::keeper
