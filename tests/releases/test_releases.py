@@ -148,6 +148,15 @@ class ReleasesTest(ReleaseCase):
     def test_180993d5_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "180993d5/3.tar.xz", HELD_SUM)
 
+    def test_6777516b_with_its_catalog_in_a_file(self) -> None:
+        self.assert_opens(HERE / "6777516b/1.tar.xz", HELD_SUM)
+
+    def test_6777516b_with_a_mirrored_catalog(self) -> None:
+        self.assert_opens(HERE / "6777516b/2.tar.xz", HELD_SUM)
+
+    def test_6777516b_with_its_catalog_in_etcd(self) -> None:
+        self.assert_opens(HERE / "6777516b/3.tar.xz", HELD_SUM)
+
     def assert_has_talked(self, job: str, mebibytes: int) -> None:
         out = self.scratch / "out"
         self.assertEqual(self.troth("result", job, "--out", out), "first second \n")
@@ -160,7 +169,13 @@ class ReleasesTest(ReleaseCase):
         shutil.rmtree(out)
 
     def test_180993d5_with_mail_segments_variables_and_groups(self) -> None:
-        self.unpack(HERE / "180993d5/later.tar.xz")
+        self.assert_later_jobs_open(HERE / "180993d5/later.tar.xz")
+
+    def test_6777516b_with_mail_segments_variables_and_groups(self) -> None:
+        self.assert_later_jobs_open(HERE / "6777516b/later.tar.xz")
+
+    def assert_later_jobs_open(self, archive: pathlib.Path) -> None:
+        self.unpack(archive)
         self.assert_has_talked("talked", LARGE_MEBIBYTES)
         self.troth("up", "--restored")
         (self.scratch / "second").write_text("second ")

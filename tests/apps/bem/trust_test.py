@@ -83,6 +83,12 @@ class Entries(TrustCase):
         self.assert_refused("grid.xyz --factors grid-12Hz.hlu --frequency 11 --leaf-size 16 --tolerance 1e-3",
                             "another matrix")
 
+    def test_so_do_those_of_6777516b(self) -> None:
+        shutil.copy(RELEASED / "grid.xyz", self.folder)
+        shutil.copy(RELEASED.with_name("6777516b-grid.hlu"), self.folder / "grid.hlu")
+        result = self.assert_solves("grid.xyz --factors grid.hlu --leaf-size 16", 1e-3)
+        self.assertAlmostEqual(float(result["error"]) / 6e-5, 1, delta=0.1)
+
 
 class Resonance(TrustCase):
     BALL = corners_of(sphere(3))

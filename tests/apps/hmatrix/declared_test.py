@@ -110,8 +110,14 @@ class Small(TableCase):
         self.assertIn("another matrix", self.run_program(points, matrix, points[:, 0], 1e-4, 32, 256, "factors").stderr)
 
     def test_factors_that_180993d5_saved_still_solve(self) -> None:
+        self.assert_still_solve("180993d5-smooth.hlu")
+
+    def test_factors_that_6777516b_saved_still_solve(self) -> None:
+        self.assert_still_solve("6777516b-smooth.hlu")
+
+    def assert_still_solve(self, file: str) -> None:
         points = np.c_[np.arange(260.0), np.zeros((260, 2))]
-        shutil.copy(Path(__file__).with_name("180993d5-smooth.hlu"), self.folder / "factors")
+        shutil.copy(Path(__file__).with_name(file), self.folder / "factors")
         self.check(points, 1 / (1 + distances(points)), 1e-2, 16, 1024, "factors")
         done = self.run_program(points, 1 / (2 + distances(points)), points[:, 0], 1e-2, 16, 1024, "factors")
         self.assertIn("another matrix", done.stderr)
