@@ -56,9 +56,8 @@ std::string patch_in_memory() {
 void peek(const std::string& way) {
   std::ofstream seen("seen");
   if (std::fpos_t place{}; way == "tell") {
-    seen << std::cin.tellg() << ' ' << std::cin.tellg() << ' ' << std::ftell(stdin) << ' '
-         << lseek(dup(STDIN_FILENO), 0, SEEK_CUR) << ' '
-         << (std::fgetpos(stdin, &place) == 0 ? place.__pos : -1);
+    seen << std::cin.tellg() << ' ' << std::ftell(stdin) << ' ' << lseek(dup(STDIN_FILENO), 0, SEEK_CUR)
+         << ' ' << (std::fgetpos(stdin, &place) == 0 ? place.__pos : -1);
   }
   if (std::fpos_t place{}; way == "roam" && std::fgetpos(stdin, &place) == 0) {
     seen << std::cin.tellg() << ' ' << std::cin.seekg(0, std::ios::end).tellg() << ' ';

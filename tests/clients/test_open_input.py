@@ -1,5 +1,6 @@
 """A standard input that does not end, and tasks that read one although they may not."""
 
+import itertools
 import os
 import pty
 import subprocess
@@ -56,52 +57,82 @@ class EndlessTest(CourierCase):
 
 
 class DecoyTest(CourierCase):
-    def test_a_task_that_reads_sees_no_byte_that_nobody_gave(self) -> None:
+    """A task either fails its job by name, or learns just what the real input would have shown."""
+
+    FILES = ("{} <numbers", "{} <large")
+    PIPES = ("cat numbers | {}", ": | {}")
+    NULL = "{} </dev/null"
+
+    def setUp(self) -> None:
+        super().setUp()
         (self.scratch / "numbers").write_text("12")
         (self.scratch / "large").write_text("1" * 100_000)
-        forms = {"{} <numbers": "12", "{} <large": "", "cat numbers | {}": "", "{} </dev/null": "", ": | {}": ""}
+
+    def peek(self, form: str, way: str) -> "subprocess.CompletedProcess[str]":
+        return self.execute("sh", "-c", form.format(f"{COURIER} peek '{way}'"))
+
+    def assert_refused(self, ended: "subprocess.CompletedProcess[str]") -> None:
+        self.assertEqual((ended.returncode, ended.stdout), (1, ""))
+        self.assertIn("was read after troth::run had begun", ended.stderr)
+
+    def assert_sees(self, text: str, form: str, way: str) -> None:
+        self.assert_gives("", self.peek(form, way))
+        self.assertEqual((self.scratch / "seen").read_text(), text)
+
+    def test_a_task_that_reads_fails_its_job(self) -> None:
+        # These make no read that the real input would have served.
+        idle = {("size", self.NULL), ("map", self.NULL), *itertools.product(("size", "map", "pread"), self.PIPES)}
         for way in ("stream", "name", "size", "cat", "cat /dev/stdin", "rewind", "seek", "measure", "pread", "map"):
-            for form, seen in forms.items():
+            for form in (*self.FILES, *self.PIPES, self.NULL):
                 with self.subTest(way=way, form=form):
-                    ended = self.execute("sh", "-c", form.format(f"{COURIER} peek '{way}'"))
-                    self.assertEqual((self.scratch / "seen").read_text(), seen)
-                    if way not in ("size", "map") or form != "{} </dev/null":  # those read nothing
-                        self.assertEqual(ended.returncode, 1)
-                        self.assertIn("was read after troth::run had begun", ended.stderr)
+                    if (way, form) in idle:
+                        self.assert_sees("", form, way)
+                    else:
+                        self.assert_refused(self.peek(form, way))
 
     def test_a_task_may_ask_for_its_place_and_gets_no_wrong_one(self) -> None:
-        (self.scratch / "numbers").write_text("12")
-        (self.scratch / "large").write_text("1" * 100_000)
-        for form, place in {"{} <numbers": "0", "{} </dev/null": "0", "{} <large": "-1", "echo 1 | {}": "-1"}.items():
+        for form, place in {"{} <numbers": "0", self.NULL: "0", "{} <large": "0", "echo 1 | {}": "-1"}.items():
             with self.subTest(form):
-                self.assert_gives("", self.execute("sh", "-c", form.format(f"{COURIER} peek tell")))
-                self.assertEqual((self.scratch / "seen").read_text().split(), [place] * 5)
+                self.assert_sees(" ".join([place] * 4), form, "tell")
 
-    def test_a_task_may_seek_in_a_small_file_and_main_reads_on_from_its_own_place(self) -> None:
-        (self.scratch / "lines").write_text("".join(f"{number:04}\n" for number in range(3000)))
-        for way, seen in (("tell", "7500 " * 4 + "7500"), ("roam", "7500 15000 7500")):
-            with self.subTest(way):
-                ended = self.execute("sh", "-c", f"{COURIER} peek {way} 1500 <lines")
-                self.assertEqual((ended.returncode, (self.scratch / "seen").read_text()), (0, seen), ended.stderr)
+    def test_main_reads_on_from_its_own_place_and_a_seek_fails_the_job(self) -> None:
+        for lines in (3000, 30_000):
+            (self.scratch / "lines").write_text("".join(f"{number % 10_000:04}\n" for number in range(lines)))
+            with self.subTest(lines):
+                ended = self.execute("sh", "-c", f"{COURIER} peek tell 1500 <lines")
+                self.assertEqual((ended.returncode, (self.scratch / "seen").read_text().split()), (0, ["7500"] * 4))
                 self.assertEqual(ended.stdout.split()[-2:], ["7500", "1500"])
+                self.assert_refused(self.execute("sh", "-c", f"{COURIER} peek roam 1500 <lines"))
+
+    def test_a_tasks_child_that_measures_the_input_gets_no_wrong_number(self) -> None:
+        (self.scratch / "place.py").write_text("import sys; print(sys.stdin.seekable() and sys.stdin.tell())")
+        tools = ("wc -c", "stat -L -c %s /dev/stdin", "/usr/bin/python3 place.py",
+                 "cmp -s - numbers; echo $?", "cmp -s - large; echo $?",
+                 "cp /dev/stdin copy; cksum <copy")
+        for tool, form in itertools.product(tools, (*self.FILES, *self.PIPES, self.NULL)):
+            with self.subTest(tool=tool, form=form):
+                self.execute("sh", "-c", form.format(f"sh -c '{tool} >seen'"))
+                truth = (self.scratch / "seen").read_text()
+                if (ended := self.peek(form, tool)).returncode != 0:
+                    self.assert_refused(ended)
+                else:
+                    self.assertEqual((self.scratch / "seen").read_text(), truth)
+
+    def test_a_seek_that_other_tasks_would_meet_fails_the_job(self) -> None:
+        (self.scratch / "end.py").write_text("import os; print(os.lseek(0, 0, os.SEEK_END))")
+        for form in self.FILES:
+            with self.subTest(form):
+                self.assert_refused(self.peek(form, "/usr/bin/python3 end.py"))
+
+    def test_a_file_over_the_limit_on_files_is_refused_by_name(self) -> None:
+        ended = self.peek("ulimit -f 150; {} <large", "tell")
+        self.assertEqual(ended.returncode, 1)
+        self.assertIn("larger than ulimit -f", ended.stderr)
 
     def test_a_stream_in_memory_is_not_taken_for_the_input(self) -> None:
         for form in ("{} </dev/null", "echo 1 | {}"):
             self.assert_gives("", self.execute("sh", "-c", form.format(f"{COURIER} peek memory")))
             self.assertEqual((self.scratch / "seen").read_text(), "ac")
-
-    def test_a_tasks_child_that_measures_the_input_gets_no_wrong_number(self) -> None:
-        (self.scratch / "numbers").write_text("12")
-        (self.scratch / "large").write_text("1" * 100_000)
-        (self.scratch / "end.py").write_text("import os; print(os.lseek(0, 0, os.SEEK_END))")
-        for tool in ("wc -c", "/usr/bin/python3 end.py"):
-            for form in ("cat numbers | {}", "{} <large"):
-                with self.subTest(tool=tool, form=form):
-                    ended = self.execute("sh", "-c", form.format(f"{COURIER} peek '{tool}'"))
-                    self.assertEqual(ended.returncode, 1)
-                    self.assertIn("was read after troth::run had begun", ended.stderr)
-            self.execute("sh", "-c", f"{COURIER} peek '{tool}' <numbers")
-            self.assertEqual((self.scratch / "seen").read_text(), "2\n")
 
     def test_a_tasks_child_may_look_at_what_it_inherits(self) -> None:
         for tool in ("/usr/bin/python3 -c pass", "bash -c '(true)'", "perl -e 'system q(true)'", "awk 'BEGIN {}'"):

@@ -26,7 +26,7 @@ Use use_of(int descriptor) {
   const int mode = flags & O_ACCMODE;
   struct stat file {};
   if (flags < 0 || (flags & O_PATH) != 0 || fstat(descriptor, &file) != 0) return Use::shared;
-  // It is about to lead to the decoy, and to open that again would count as a read.
+  // It is about to lead to the decoy, which all nodes must share.
   if (mode == O_RDONLY && file_of(descriptor) == file_of(STDIN_FILENO)) return Use::shared;
   if (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode) || S_ISBLK(file.st_mode)) {
     const bool appends = (flags & O_APPEND) != 0;

@@ -15,8 +15,6 @@ namespace troth::runtime {
 // The same for two descriptors of one file.
 [[nodiscard]] std::pair<dev_t, ino_t> file_of(int descriptor);
 [[nodiscard]] std::string path_of(int descriptor);
-// As fileno(), but it leaves errno alone.
-[[nodiscard]] int descriptor_of(std::FILE* stream);
 // As dup2(), but `target` is inherited only if it was before.
 void copy_over(int source, int target);
 

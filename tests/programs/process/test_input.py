@@ -66,10 +66,14 @@ class DirectTest(InputTest):
     FORMS = ("cat numbers | $GUEST {}", "$GUEST {} <numbers")
 
     def test_any_other_read_fails_the_job(self) -> None:
+        as_any_pipe = {"pread": "-1\n", "mmap": "0\n"}  # the call itself fails
         for form in self.FORMS:
             for habits in READS:
                 with self.subTest(form=form, habits=habits):
-                    self.assert_fails(form.format(f"one-node - {habits}"))
+                    if "|" in form and habits in as_any_pipe:
+                        self.assert_prints(form.format(f"one-node - {habits}"), as_any_pipe[habits])
+                    else:
+                        self.assert_fails(form.format(f"one-node - {habits}"))
         for form in ("TROTH_NODES=1 $GUEST root . insists <numbers", "$GUEST root .", "$GUEST root . <&-"):
             with self.subTest(form):
                 self.assert_fails(form)
