@@ -1,6 +1,6 @@
 # The runtime's own sources, compiled again so that a simulated thread can stop at any atomic operation.
 file(GLOB runtime CONFIGURE_DEPENDS ../runtime/domain/*.cpp ../runtime/promise/*.cpp ../runtime/store/*.cpp
-  ../runtime/budget/*.cpp ../runtime/task/*.cpp ../runtime/job/*.cpp ../runtime/checkpoint/*.cpp
+  ../runtime/budget/*.cpp ../runtime/place/*.cpp ../runtime/task/*.cpp ../runtime/job/*.cpp ../runtime/checkpoint/*.cpp
   ../runtime/node/housekeeper.cpp ../runtime/node/poller.cpp ../runtime/node/worker_pool.cpp ../memory/*.cpp ../rma/*.cpp)
 list(FILTER runtime EXCLUDE REGEX _disk.cpp$)
 add_library(troth_preemptible STATIC ${runtime})
