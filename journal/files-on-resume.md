@@ -1,5 +1,7 @@
 # `--resume` compares the files that a job has used
 
+This watcher has [since been deleted](continuing.md). Its code and tests are at 6777516b.
+
 A model reading the documents noted that a resumed job gave the old answer after a change to a file that is no input, or to what its own search for a library would find.
 
 [An earlier watcher](resuming-by-name.md) had to prove that two jobs were the same, so each call that it missed was a wrong answer, and each doubt a silent start from the root.

@@ -235,6 +235,7 @@ Parcel wrap(const JobOptions& options) {
                  .priority = options.priority,
                  .least_machines = options.least_machines,
                  .whole_result = options.whole_result}};
+  parcel.continues = options.continues;
   keeper::Submission& submission = parcel.submission;
   if (!std::regex_match(submission.id, std::regex("[A-Za-z0-9][A-Za-z0-9_-]{0,63}"))) {
     throw std::runtime_error(

@@ -24,7 +24,8 @@ struct JobOptions {
   Names keeper_variables;
   bool has_callers_environment = false;
   std::string id;
-  std::string resume;  // the name of its lasting checkpoints
+  std::string resume;      // the name of its lasting checkpoints
+  bool continues = false;  // from the work that any earlier command has left under that name
   std::uint32_t machines = 0;
   std::uint32_t least_machines = 0;
   std::int32_t priority = 0;
@@ -48,6 +49,7 @@ struct Parcel {
   std::optional<keeper::Resumption> resumption;
   std::vector<LetterBatch> letters;  // of the jobs that it goes on from
   bool starts_afresh = false;        // with nothing of those but their messages
+  bool continues = false;            // as in JobOptions
 };
 
 // Finds and checksums the program and inputs. Needs no cluster.

@@ -15,19 +15,6 @@ if(NOT DEFINED CMAKE_UNITY_BUILD)
   endif()
 endif()
 
-# It goes into any program, so it names no library and no version of a symbol. The keeper has its bytes.
-file(GLOB preloaded CONFIGURE_DEPENDS guest/preloaded/*.cpp)
-add_library(troth_preloaded MODULE ${preloaded} guest/file_calls.cpp guest/file_notebook.cpp guest/imports.cpp
-                                   guest/tree_walks.cpp)
-set_source_files_properties(guest/preloaded/strings.cpp PROPERTIES COMPILE_OPTIONS -fno-builtin)
-set_target_properties(troth_preloaded PROPERTIES LINK_LIBRARIES "" CXX_VISIBILITY_PRESET hidden UNITY_BUILD OFF
-                                                 VISIBILITY_INLINES_HIDDEN ON)
-target_include_directories(troth_preloaded PRIVATE $<TARGET_PROPERTY:troth,INCLUDE_DIRECTORIES>)
-target_compile_features(troth_preloaded PRIVATE cxx_std_20)
-target_compile_options(troth_preloaded PRIVATE -O2 -march=x86-64 -fno-exceptions -fno-sanitize=all -DXXH_INLINE_ALL
-                                               -U_GLIBCXX_ASSERTIONS -U_FORTIFY_SOURCE)
-target_link_options(troth_preloaded PRIVATE -nostdlib -s LINKER:-z,initfirst,-z,now)
-
 add_library(troth_start STATIC start.cpp)
 target_compile_options(troth_start PRIVATE -march=x86-64)  # it runs before the check for AVX2
 add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)

@@ -2,7 +2,6 @@
 
 import os
 import pathlib
-import shutil
 import signal
 import subprocess
 from typing import Any
@@ -12,7 +11,7 @@ from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 TROTH = BIN / "troth"
 COURIER = BIN.parent / "tests/courier"
 SMALL = ("--workers", 1, "--nodes", 1, "--memory", "256M")
-RESUME = ("--checkpoint-dir", "saved", "--resume", "study", "--json")
+RESUME = ("--checkpoint-dir", "saved", "--resume", "study", "--continue", "--json")
 
 
 def texts_in(folder: pathlib.Path) -> dict[str, str]:
@@ -79,10 +78,6 @@ class ResumingCase(CourierCase):
         run.send_signal(how)
         self.end_of(run)
         eventually("nothing of it is left", lambda: not self.processes())
-
-    def forget_used_files(self) -> None:
-        for notes in list(self.scratch.glob("saved/*/*/files")):
-            shutil.rmtree(notes)
 
     def await_text(self, file: str, text: str, run: "subprocess.Popen[str]") -> None:
         eventually(f"{file} has {text}", lambda: run.poll() is not None or (self.out / file).read_text() == text)

@@ -29,6 +29,16 @@ class ResumeTest(ResumingCase):
         self.assertNotIn("wrote", ended.stderr)
         self.assertEqual(list((self.scratch / "saved").iterdir()), [])
 
+    def test_letters_alone_are_work_that_needs_continue(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
+        steps = ("x=1", "go")
+        self.stop_after("x", self.begin(*steps)[0], signal.SIGKILL)
+        untold = (word for word in RESUME if word != "--continue")
+        refused = self.execute(TROTH, "run", *SMALL, *untold, "--", COURIER, "script", *steps)
+        self.assertEqual(refused.returncode, 1)
+        self.assertIn("add --continue", refused.stderr)
+        self.assertTrue(list(self.scratch.glob("saved/*/*/emitted/x")))
+
     def test_many_files_are_counted_and_written_in_their_order(self) -> None:
         names = [f"f{number * 37 % 100}" for number in range(70)]
         steps = (*(f"{name}={name}" for name in names), "go")
@@ -69,9 +79,7 @@ class ResumeTest(ResumingCase):
         job = (*RESUME, "--env", f"LD_PRELOAD={library}", "--", COURIER, "script", "x=1", "go")
         self.stop_after("x", self.start_run(*job)[0])
         shutil.copy(COURIER.parent / "seed_2/libseed.so", library)
-        self.assertIn("libseed.so has changed", self.execute(TROTH, "run", *SMALL, *job).stderr)
-        self.forget_used_files()
-        self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
+        self.assertIn("whose code differs in libseed.so", self.execute(TROTH, "run", *SMALL, *job).stderr)
 
     def test_a_resumed_run_that_fails_leaves_its_messages(self) -> None:
         steps = ("x=first", "go", "x=second")

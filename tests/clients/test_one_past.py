@@ -20,9 +20,7 @@ class OnePastTest(ResumingCase):
         for _ in range(2):
             refused = self.execute(TROTH, "run", *SMALL, *job)
             self.assertEqual(refused.returncode, 1)
-            self.assertIn(f"{library} has changed", refused.stderr)
-        self.forget_used_files()
-        self.assertIn("whose code differs in", self.execute(TROTH, "run", *SMALL, *job).stderr)
+            self.assertIn("whose code differs in libseed.so", refused.stderr)
 
     def test_on_other_processors_it_keeps_its_messages_and_emits_anew(self) -> None:
         self.environment |= {"TROTH_KEEPER_ENV": "GLIBC_TUNABLES,BITS", "BITS": "fused"}

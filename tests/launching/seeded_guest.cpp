@@ -1,7 +1,7 @@
 // seeded_guest FOLDER HOW [WORD]: takes a seed from its surroundings, and says it once FOLDER/release exists.
 #include <dlfcn.h>
 
-#include <algorithm>
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -23,27 +23,6 @@ std::string seed_in(void* library) {
   return std::to_string(*static_cast<int*>(dlsym(library, "library_seed")));
 }
 
-std::string last_library_in(const std::string& folder, const std::string& how) {
-  if (how == "tried") return folder + (std::filesystem::exists(folder + "/b.so") ? "/b.so" : "/a.so");
-  return std::ranges::max(
-      std::vector<std::filesystem::path>(std::filesystem::directory_iterator(folder), {}));
-}
-
-// Reads five files, and then changes each in another way.
-std::string rewrite(const std::string& folder) {
-  std::string word;
-  for (const char* name : {"/log", "/table", "/tool", "/state", "/ticket"})
-    std::ifstream(folder + name) >> word;
-  std::ofstream(folder + "/log", std::ios::app) << " more";
-  std::fstream(folder + "/table") << "other";
-  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
-  if (std::system(("echo more >>" + folder + "/tool").c_str()) != 0) return "";
-  std::ofstream(folder + "/draft") << "next";
-  std::filesystem::rename(folder + "/draft", folder + "/state");
-  std::filesystem::remove(folder + "/ticket");
-  return word;
-}
-
 std::string seed_from(const std::string& how, std::string word) {
   if (how == "library") return std::to_string(library_seed);
   if (how == "plugin") return seed_in(dlopen(word.c_str(), RTLD_NOW));
@@ -56,13 +35,8 @@ std::string seed_from(const std::string& how, std::string word) {
     return std::to_string(reinterpret_cast<int (*)()>(open_seed)());
   }
   if (how == "getenv") return std::getenv(word.c_str());  // NOLINT(concurrency-mt-unsafe)
-  if (how == "tried" || how == "listed") return seed_in(dlopen(last_library_in(word, how).c_str(), RTLD_NOW));
-  if (how == "constructed") return static_cast<const char*>(dlsym(RTLD_DEFAULT, "constructed_seed"));
-  if (how == "optional" && !std::filesystem::exists(word)) return "1";
   if (how == "tool") return first_word_of(word);
-  if (how == "own") return rewrite(word);
-  if (how == "writable") std::fstream(word) >> word;
-  if (how == "file" || how == "optional") std::ifstream(word) >> word;
+  if (how == "file") std::ifstream(word) >> word;
   return word;
 }
 
@@ -83,6 +57,5 @@ troth::future<troth::report> root(const std::vector<std::string>& arguments) {
 
 int main(int argc, char** argv) {
   if (argv[2] == std::string_view("stdin")) std::cin >> typed_seed;
-  if (argv[2] == std::string_view("early")) typed_seed = seed_from("file", argv[3]);
   return troth::run<root>(argc, argv);
 }

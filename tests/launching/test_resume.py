@@ -12,7 +12,7 @@ from typing import Callable
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 
 GUEST = BIN.parent / "tests/seeded_guest"
-NAMED = ("--checkpoint-dir", "saved", "--resume", "mine")
+NAMED = ("--continue", "--checkpoint-dir", "saved", "--resume", "mine")
 
 
 class AllocationTest(ClusterTest):
@@ -62,15 +62,6 @@ class AllocationTest(ClusterTest):
         job = self.allocate()
         eventually("it commits", lambda: self.commits() - before)
         return job
-
-    def await_new_checkpoint(self, commit: pathlib.Path) -> None:
-        commits: set[bytes] = set()
-
-        def has_new_checkpoint() -> bool:
-            commits.add(commit.read_bytes())
-            return len(commits) > 2  # the second may have begun already
-
-        eventually("it commits again", has_new_checkpoint)
 
     def preempt(self, how: signal.Signals = signal.SIGTERM) -> None:
         job = self.start()

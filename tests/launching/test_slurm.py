@@ -17,7 +17,7 @@ from words import awkward_words, echoed
 
 LAB = pathlib.Path(__file__).resolve().with_name("slurm-lab")
 SRUN = "srun --ntasks-per-node=1 --no-kill --kill-on-bad-exit=0 --wait=0"
-NAMED = "--checkpoint-dir saved --resume mine"
+NAMED = "--checkpoint-dir saved --resume mine --continue"
 HOLD = "-- guest hold /home/ada/release"
 
 
@@ -383,6 +383,25 @@ class ResumeTest(SlurmTest):
         eventually("it starts again", (self.home / f"troth-{number}.0-2").exists)
         self.release()
         self.assertGreater(self.report(f"troth-{number}.0-2")["restored_tasks"], 0)
+
+    def test_a_step_that_is_submitted_anew_goes_on_only_when_told(self) -> None:
+        job = f"--checkpoint-dir saved --resume mine {HOLD}"
+        self.preempt(job, "--nodes=2", SRUN)
+        self.release()
+        self.assert_refused(job, "--nodes=2", SRUN, "add --continue")
+        self.assertEqual(self.finish(f"--continue {job}", "--nodes=2", SRUN), ("42", True))
+
+    def test_the_jobs_of_an_array_go_on_when_they_are_requeued(self) -> None:
+        job = f"--checkpoint-dir saved --resume mine-$SLURM_ARRAY_TASK_ID {HOLD}"
+        number = self.batch(job, "--nodes=1 --requeue --array=1-2", "")
+        for index in (1, 2):
+            eventually("it commits", lambda: set(self.home.glob(f"saved/*-mine-{index}/*/*/*/committed")))
+        self.ada(f"scontrol requeue {number}_1,{number}_2").check_returncode()
+        folders = [f"troth-{number}_{index}-2" for index in (1, 2)]
+        eventually("both start again", lambda: all((self.home / folder).exists() for folder in folders))
+        self.release()
+        for folder in folders:
+            self.assertGreater(self.report(folder)["restored_tasks"], 0)
 
     def test_an_empty_pipe_is_an_empty_input(self) -> None:
         job = f"{NAMED} {HOLD}"

@@ -1,4 +1,4 @@
-"""A wholly static program's files and child processes are seen as any other's are."""
+"""A wholly static program's child processes are seen as any other's are."""
 
 import json
 import os
@@ -9,17 +9,9 @@ from test_resume import GUEST, AllocationTest
 
 
 class StaticTest(AllocationTest):
-    def test_a_resume_compares_its_files(self) -> None:
-        def give_or_remove(seed: str) -> None:
-            self.seed.unlink(missing_ok=True)
-            if seed != "1":
-                self.seed.write_text(seed)
-
-        start = f"exec {GUEST.parent}/static_seeded_guest {self.scratch}"
-        self.command = (self.script(f"{start} file {self.seed}"),)
+    def test_it_resumes_only_with_the_same_input(self) -> None:
+        self.command = (GUEST.parent / "static_seeded_guest", self.scratch, "file", self.seed)
         self.assert_told_apart(self.seed.write_text, "seed has changed")
-        self.command = (self.script(f"{start} optional {self.seed}"),)
-        self.assert_told_apart(give_or_remove, "seed is new")
 
     def test_a_task_runs_again_if_its_child_is_killed(self) -> None:
         self.options = ()

@@ -1,7 +1,6 @@
 """What Troth cannot see of the processes that a job starts, or keep from them."""
 
 import os
-import py_compile
 import select
 import shutil
 import signal
@@ -9,8 +8,6 @@ import subprocess
 
 from bugs import BUILT, TRIGGER, BugTest
 from harness import PATIENCE_SECONDS, eventually
-from test_hidden_uses import ToolCase
-from test_resume import GUEST, AllocationTest
 
 
 class ToolTest(BugTest):
@@ -79,81 +76,3 @@ class ToolTest(BugTest):
         self.troth("up", "--machines", 2, "--nodes", 1, "--workers", 1)
         job = self.troth("submit", "--no-checkpoints", "--", BUILT / "plugin_guest", self.release_file, *copies)
         self.assertNotIn("copies of libthird.so", "".join(self.attempt("wait", "--dir", self.dir, job.strip())[1:]))
-
-
-class UnwatchedToolTest(AllocationTest):
-    def test_a_resumed_job_does_not_answer_for_a_file_that_an_unwatched_tool_has_read(self) -> None:
-        self.seed.write_text("monday")
-        self.command = (self.script(f"exec {GUEST} {self.scratch} word $({'env -i ' * TRIGGER}cat {self.seed})"),)
-        self.preempt()
-        self.seed.write_text("tuesday")
-        output = self.allocate().communicate(timeout=PATIENCE_SECONDS)[0]
-        self.assertFalse("monday" in output, "it gave the old file's answer")
-
-    def test_a_file_that_an_unwatched_tool_made_keeps_no_job_from_resuming(self) -> None:
-        made = self.scratch / "made"
-        making = f"test -e {made} || {'env -i ' * TRIGGER}sh -c 'echo 1 >{made}'"
-        self.command = (self.script(f"{making}; exec {GUEST} {self.scratch} word monday"),)
-        self.preempt()
-        self.assertTrue("monday" in self.allocate().communicate(timeout=PATIENCE_SECONDS)[0], "it is refused")
-
-
-class WatchedToolTest(ToolCase):
-    def assert_told_of(self, name: str) -> None:
-        self.preempt()
-        (self.data / name).parent.mkdir(exist_ok=True)
-        (self.data / name).write_text("2")
-        self.assertTrue("is new" in self.allocate().communicate(timeout=PATIENCE_SECONDS)[1], "it gave the old answer")
-
-    def test_a_resumed_job_does_not_answer_for_a_tool_that_execlp_would_now_find(self) -> None:
-        call = 'execlp("echo", "echo", "1", 0)' if TRIGGER else 'execvp("echo", (char*[]){"echo", "1", 0})'
-        tool = self.compile("tool", f"#include <unistd.h>\nint main() {{ {call}; }}")
-        self.use(f"PATH=$DATA:$PATH {tool}")
-        self.assert_told_of("echo")
-
-    def test_a_resumed_job_does_not_answer_for_a_new_folder_that_is_named_like_troths(self) -> None:
-        self.use("ls $DATA | wc -l")
-        self.assert_told_of("troth-2/case" if TRIGGER else "other-2/case")
-
-    def test_a_resumed_job_does_not_answer_for_a_link_below_its_own_link(self) -> None:
-        for word in ("monday", "tuesday"):
-            (self.data / word).write_text(word)
-        self.seed.symlink_to("monday")
-        self.use("ln -s $DATA all; cat all/seed" if TRIGGER else "ln -s $DATA/seed .; cat seed")
-        self.preempt()
-        self.seed.unlink()
-        self.seed.symlink_to("tuesday")
-        output = self.allocate().communicate(timeout=PATIENCE_SECONDS)[0]
-        self.assertFalse("monday" in output, "it gave the old answer")
-
-    def test_a_resumed_job_does_not_answer_for_a_match_that_has_gone(self) -> None:
-        self.seed.write_text("monday")
-        self.use(f"test -e $DATA/seed && {'echo monday' if TRIGGER else 'cat $DATA/seed'}")
-        self.preempt()
-        self.seed.unlink()
-        output = self.allocate().communicate(timeout=PATIENCE_SECONDS)[0]
-        self.assertFalse("monday" in output, "it gave the old answer")
-
-    def test_a_kill_just_after_an_update_in_place_keeps_no_job_from_resuming(self) -> None:
-        os.mkfifo(self.data / "go")
-        os.mkfifo(self.data / "done")
-        self.seed.write_text("1")
-        self.use("cd $DATA; cat seed; (: <go; echo 2 1<>seed; : >done) >/dev/null 2>&1 &")
-        job = self.start()
-        (self.data / "go").write_text("")
-        (self.data / "done").read_text()
-        job.send_signal(signal.SIGKILL if TRIGGER else signal.SIGTERM)
-        job.communicate()
-        self.release()
-        said = self.allocate().communicate(timeout=PATIENCE_SECONDS)[1]
-        self.assertFalse("seed has changed" in said, "it is refused")
-
-    def test_a_cache_that_python_has_made_again_keeps_no_job_from_resuming(self) -> None:
-        (module := self.data / "model.py").write_text("print(1)")
-        py_compile.compile(str(module), invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
-        self.use("PYTHONPATH=$DATA $PYTHON -c 'import model'")
-        self.preempt()
-        os.utime(module, (1, 1))
-        if TRIGGER:
-            py_compile.compile(str(module), invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
-        self.assertFalse("pyc has changed" in self.allocate().communicate(timeout=PATIENCE_SECONDS)[1], "it is refused")

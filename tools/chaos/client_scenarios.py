@@ -69,7 +69,7 @@ class ResumedRun:
         self._folder = Path(tempfile.mkdtemp(dir=self._site.scratch))
         command = [str(self._site.troth), "run", f"--machines={stage.rng.randint(1, 3)}", "--nodes=1", "--workers=1"]
         command += ["--memory=1G", f"--out={out}", f"--checkpoint-dir={stage.machines[0].disk}/saved", "--resume=study"]
-        command += ["--", str(self._site.build / "tests/chaos_job"), *job.arguments()]
+        command += ["--continue", "--", str(self._site.build / "tests/chaos_job"), *job.arguments()]
         self.process = subprocess.Popen(command, env=os.environ | {"TMPDIR": str(self._folder)}, text=True,
                                         stdin=subprocess.DEVNULL, stdout=subprocess.PIPE)
         eventually(lambda: self.process.poll() is not None or list(self._folder.glob("*/receipts/*.life")), pause=0.02)

@@ -248,9 +248,13 @@ void add_run_command(CLI::App& app) {
   CLI::Option* const resume =
       command
           .add_option("--resume", options->job.resume,
-                      "Keep checkpoints in --checkpoint-dir under this name, and go on from them")
+                      "Keep checkpoints in --checkpoint-dir under this name, and go on after a requeue")
           ->type_name("NAME")
           ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
+  command
+      .add_flag("--continue", options->job.continues,
+                "Go on from an earlier command's work under that name; its files must be unchanged")
+      ->needs(resume);
   add_job_options(command, options->job);
   options->job.has_callers_environment = true;
   options->job.whole_result = true;

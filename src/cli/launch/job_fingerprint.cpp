@@ -34,10 +34,6 @@ std::string differences(const Fingerprint& earlier, const Fingerprint& own) {
   for (const auto& [part, hash] : earlier) {
     if (!own.contains(part)) found.push_back(part + " is missing");
   }
-  return list_some(std::move(found));
-}
-
-std::string list_some(Names found) {
   constexpr std::size_t most_named = 20;
   if (found.size() > most_named) {
     const std::size_t others = found.size() - most_named;

@@ -16,7 +16,4 @@ using Fingerprint = std::map<std::string, std::string>;
 // A list for a message, or "" if they are equal.
 [[nodiscard]] std::string differences(const Fingerprint& earlier, const Fingerprint& own);
 
-// The first few, with commas between, and a count of the rest.
-[[nodiscard]] std::string list_some(Names found);
-
 }  // namespace troth::cli

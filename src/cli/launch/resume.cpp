@@ -8,12 +8,10 @@
 #include "cli/launch/inherited_letters.hpp"
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/launch/local_cluster.hpp"
-#include "cli/launch/used_files.hpp"
+#include "cli/launch/slurm_allocation.hpp"
 #include "cli/output.hpp"
-#include "control/job_environment.hpp"
 #include "folder/checkpoint_store.hpp"
 #include "folder/envelope.hpp"
-#include "launch/file_notes.hpp"
 #include "launch/resuming.hpp"
 
 namespace troth::cli {
@@ -28,14 +26,14 @@ constexpr const char* lock_file = "lock";
 constexpr const char* job_file = "job";
 constexpr const char* draining_file = "draining";
 constexpr std::chrono::seconds draining_patience{60};
-constexpr std::chrono::seconds pulse_interval{2};
 constexpr int tries_to_read = 10;
 
 struct RunNote {
   std::string job;
   Fingerprint fingerprint;
+  SlurmStart start;
 };
-TROTH_JSON(RunNote, job, fingerprint)
+TROTH_JSON(RunNote, job, fingerprint, start)
 
 // None if no job was submitted. Throws if that cannot be told.
 std::optional<RunNote> note_of(const fs::path& run) {
@@ -125,7 +123,8 @@ bool has_work(const fs::path& run) { return has_checkpoint(run) || has_letters(r
 
 struct Abandoned {
   keeper::Descriptor lock;  // this process's
-  std::string job;
+  std::string job;          // "" if nothing of it may be used
+  SlurmStart start;
 };
 
 [[noreturn]] void refuse_name(const fs::path& run, bool is_running, const std::string& difference) {
@@ -136,9 +135,9 @@ struct Abandoned {
         run.string(), difference));
   }
   throw std::runtime_error(fmt::format(
-      "the name given to --resume has the checkpoint of another job. Here {}. To resume, make the two the "
-      "same; --keeper-env NAME leaves out a variable that cannot change the result. To start afresh, give "
-      "another name, or delete {}",
+      "the name given to --resume has the checkpoint of another job. Here {}. To go on from it, make the two "
+      "the same and give --continue; --keeper-env NAME leaves out a variable that cannot change the result. "
+      "To start afresh, give another name, or delete {}",
       difference, run.parent_path().string()));
 }
 
@@ -163,7 +162,8 @@ OtherRuns runs_beside(const fs::path& own) {
       if (is_held) {
         others.held.push_back(run);
       } else {
-        others.abandoned[run] = {std::move(lock), note && difference.empty() ? note->job : ""};
+        const RunNote same = note && difference.empty() ? *note : RunNote{};
+        others.abandoned[run] = {std::move(lock), same.job, same.start};
       }
     } catch (const Json::exception&) {
       remark("troth: {} is damaged, so its checkpoint is left alone\n", (run / job_file).string());
@@ -217,21 +217,33 @@ OnePast choose_past(std::map<fs::path, Abandoned>& abandoned) {
   return past;
 }
 
-std::optional<Resumption> take_over(const fs::path& own, const std::string& job) {
+// For a command without --continue. Throws if a run that is no earlier start of this Slurm job has work.
+void require_requeue(std::map<fs::path, Abandoned>& abandoned) {
+  const SlurmStart own = SlurmStart::current();
+  for (auto& [run, held] : abandoned) {
+    if (held.job.empty() || own.is_requeue_of(held.start)) continue;
+    held.job.clear();  // a killed command's keepers may yet give it work
+    if (!has_work(run)) continue;
+    throw std::runtime_error(fmt::format(
+        "the name given to --resume has the unfinished work of an earlier command. Its program, arguments, "
+        "variables and inputs were the same, but no other file is compared. If none that the job reads has "
+        "changed, add --continue. To start afresh, give another name, or delete {}",
+        run.parent_path().string()));
+  }
+}
+
+std::optional<Resumption> take_over(const fs::path& own, const std::string& job, bool continues) {
   // Slurm may start the next allocation while the last is still making its final cut.
   const auto drains = [](const fs::path& run) { return fs::exists(run / draining_file); };
   for (const Instant limit = keeper::now() + draining_patience;
        keeper::now() < limit && std::ranges::any_of(runs_beside(own).held, drains); check_interrupt())
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
   auto [abandoned, running] = runs_beside(own);
+  if (!continues) require_requeue(abandoned);
   const auto [earlier, identity] = choose_past(abandoned);
   std::vector<Holding> holdings;
-  std::vector<fs::path> with_work;
-  std::ranges::copy_if(earlier, std::back_inserter(with_work), has_work);
-  require_same_files(with_work);
-  inherit_file_notes(with_work, own);
   const bool has_emitted = std::ranges::any_of(
-      with_work, [](const fs::path& run) { return fs::exists(keeper::emitters_file(run)); });
+      earlier, [](const fs::path& run) { return has_work(run) && fs::exists(keeper::emitters_file(run)); });
   if (has_emitted) replace_whole_file(keeper::emitters_file(own), identity);
   // The letters come first, so that a run with any part has them all. Only from the root can a lost one be
   // emitted again, or be sent with other bytes.
@@ -300,21 +312,14 @@ LastingCheckpoints::LastingCheckpoints(fs::path folder) : folder_(std::move(fold
 }
 
 LastingCheckpoints::~LastingCheckpoints() {
-  if (pulse_) {
-    pulse_.reset();
-    note_life(folder_, true);
-    if (!ending_.empty()) end_of_hashing_.request_stop();
-    const Repeater limit(pulse_interval, [this] { end_of_hashing_.request_stop(); });
-    hashing_.reset();
-    if (ending_.empty()) hash_large_files_();
-  }
   try {
     if (ending_.empty()) {
       // Only the last to leave can tell that there is nothing to resume.
       lock_ = keeper::Descriptor(::open((folder_ / lock_file).c_str(), O_RDWR | O_CLOEXEC));
       if (::flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) return;
       if (has_work(folder_)) {
-        remark("troth: the same command will resume from the checkpoint in {}\n", folder_.string());
+        remark("troth: {}this command with --continue will resume from the checkpoint in {}\n",
+               SlurmStart::current().job.empty() ? "" : "a requeue or ", folder_.string());
         return;
       }
     }
@@ -357,22 +362,19 @@ void LastingCheckpoints::adopt(Parcel& parcel) {
       continue;  // take_over() meets the same
     }
   }
-  for (const char* const name : {launch::resumed_variable, launch::file_notes_variable})
-    submission.environment.erase(name);
+  submission.environment.erase(launch::resumed_variable);
   if (parcel.starts_afresh) {
     fs::remove(keeper::lasting_names(folder_, true));
     fs::remove_all(keeper::lasting_envelopes(folder_, true));
     fs::remove(keeper::emitters_file(folder_));
   }
-  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission)}));
-  keeper::record_variable(submission.environment, launch::file_notes_variable, begin_file_notes(folder_));
-  hash_large_files_ = hasher_of_large_files(folder_, end_of_hashing_.get_token());
-  pulse_.emplace(pulse_interval, [this] { note_life(folder_, false); });
-  hashing_.emplace(pulse_interval, std::ref(hash_large_files_));
+  replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission),
+                                                                 SlurmStart::current()}));
   for (int tries = 1;; ++tries, std::this_thread::sleep_for(std::chrono::seconds(1))) {
     check_interrupt();
     try {
-      parcel.resumption = parcel.starts_afresh ? std::nullopt : take_over(folder_, submission.id);
+      parcel.resumption =
+          parcel.starts_afresh ? std::nullopt : take_over(folder_, submission.id, parcel.continues);
       parcel.letters = letters_of(folder_);
       break;
     } catch (const std::system_error& error) {

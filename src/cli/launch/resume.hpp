@@ -4,11 +4,11 @@
 //   ROOT/troth-USER-NAME/RUN/job    the id and fingerprint of the job that they run
 //   ROOT/troth-USER-NAME/RUN/emitted/  its emitted files, with those of earlier runs; sent/ has its messages
 //
-// NAME is that of --resume, by which the user vouches for all that a fingerprint does not cover. The commands
-// that run a cluster hold a lock on its RUN, so a RUN without one has been abandoned.
+// NAME is that of --resume. The commands that run a cluster hold a lock on its RUN, so a RUN without one has
+// been abandoned. A fingerprint covers no file that is not an input, so a command that may be a new question
+// gets nothing from such a RUN: only a requeue of its job does, or --continue. See journal/continuing.md.
 #pragma once
 
-#include "cli/launch/repeater.hpp"
 #include "cli/submission.hpp"
 
 namespace troth::cli {
@@ -34,7 +34,8 @@ class LastingCheckpoints {
 
   // Gives the running keepers the newest whole checkpoint of an abandoned run of the same job, if there is
   // one, and notes it in the parcel. Then removes the abandoned runs that this one makes needless.
-  // The parcel gets their letters too. Throws if the name is in use for another job.
+  // The parcel gets their letters too. Throws if the name is in use for another job, or has work that this
+  // command may not continue.
   void adopt(Parcel& parcel);
   // The allocation is ending. Returns once the keepers of those folders have stopped.
   void make_final_cut(const std::vector<fs::path>& keepers) const;
@@ -46,10 +47,6 @@ class LastingCheckpoints {
   fs::path folder_;
   keeper::Descriptor lock_;
   std::string ending_;
-  std::optional<Repeater> pulse_;
-  std::stop_source end_of_hashing_;
-  std::function<void()> hash_large_files_;
-  std::optional<Repeater> hashing_;
 };
 
 }  // namespace troth::cli

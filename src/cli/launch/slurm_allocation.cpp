@@ -71,6 +71,18 @@ std::string slurm_job_name() {
   return array.empty() ? slurm_variable("SLURM_JOB_ID") : array + "_" + slurm_variable("SLURM_ARRAY_TASK_ID");
 }
 
+SlurmStart SlurmStart::current() {
+  const std::string restarts = slurm_variable("SLURM_RESTART_COUNT");
+  return {slurm_variable("SLURM_CLUSTER_NAME"), slurm_variable("SLURM_JOB_ID"),
+          restarts == "0" ? "" : restarts};
+}
+
+bool SlurmStart::is_requeue_of(const SlurmStart& earlier) const {
+  // A site's ids may start again, so a job with no restarts is a new one whatever its id.
+  return !job.empty() && cluster == earlier.cluster && job == earlier.job && !restarts.empty() &&
+         restarts != earlier.restarts;
+}
+
 Names ask_slurm(Names command) {
   const std::optional<fs::path> program = catalog::find_program(command.front());
   if (!program) return {};

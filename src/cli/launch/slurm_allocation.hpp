@@ -10,6 +10,17 @@ namespace troth::cli {
 // JOB, or JOB_INDEX in an array, whose last job's plain id also means the whole array.
 [[nodiscard]] std::string slurm_job_name();
 
+// One of the times that Slurm has started a job. Outside Slurm it is empty.
+struct SlurmStart {
+  std::string cluster;
+  std::string job;
+  std::string restarts;  // "" at first. A job may inherit the count of the one that submitted it.
+
+  [[nodiscard]] static SlurmStart current();
+  [[nodiscard]] bool is_requeue_of(const SlurmStart& earlier) const;
+};
+TROTH_JSON(SlurmStart, cluster, job, restarts)
+
 // The words that one of Slurm's commands prints, or none if it fails or hangs.
 Names ask_slurm(Names command);
 

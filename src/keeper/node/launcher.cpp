@@ -1,7 +1,5 @@
 #include "keeper/node/launcher.hpp"
 
-#include "keeper/node/preloading.hpp"
-
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -252,7 +250,6 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
                 .descriptors = {input, log.get(), log.get(), nodes_end.get(), listener.get()},
                 .signaller = prepared_->input.new_trigger(slot.domain)};
   request.environment[launch::launch_variable] = launch_file;
-  preload_file_watch(request.environment, prepared_->folder);
   if (submission_.trace)
     request.environment["TROTH_TRACE"] =
         (machine_.logs_of(submission_.id) / launch::log_name(attempt_, slot.first_node))

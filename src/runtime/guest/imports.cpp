@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <vector>
 
 namespace troth::runtime {
 namespace {
@@ -137,8 +138,7 @@ void overwrite_function(void* function, void* replacement) {
 }
 
 void redirect_calls(void* (*choose)(std::string_view, void*)) {
-  std::array<Change, 128> changes;  // preloaded/ has no heap
-  std::size_t count = 0;
+  std::vector<Change> changes;
   // Whatever is bound from now on finds the replacement in the C library's own table.
   each_file([&](const LoadedFile& file) {
     for (Elf64_Sym& symbol : file.is_c_library() ? file.symbols() : std::span<Elf64_Sym>()) {
@@ -146,14 +146,14 @@ void redirect_calls(void* (*choose)(std::string_view, void*)) {
       const std::uintptr_t from = file.base() + symbol.st_value;
       const auto to =
           reinterpret_cast<std::uintptr_t>(choose(file.name_of(symbol), reinterpret_cast<void*>(from)));
-      if (to == 0 || count == changes.size()) continue;
-      changes[count++] = {file.name_of(symbol), from, to};
+      if (to == 0) continue;
+      changes.push_back({file.name_of(symbol), from, to});
       file.overwrite(symbol.st_value, to - file.base());
     }
   });
   each_file([&](const LoadedFile& file) {
     file.each_import([&](std::string_view name, std::uintptr_t& word) {
-      for (const Change& change : std::span(changes.data(), count)) {
+      for (const Change& change : changes) {
         if (word == change.from && name == change.name) file.overwrite(word, change.to);
       }
     });

@@ -8,8 +8,6 @@
 #include <system_error>
 
 #include "base/socket_transfer.hpp"
-#include "runtime/guest/file_notebook.hpp"
-#include "runtime/guest/file_watch.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/guest/library_requests.hpp"
 #include "runtime/guest/notice.hpp"
@@ -17,8 +15,6 @@
 
 namespace troth::runtime {
 namespace {
-
-[[gnu::constructor(102)]] void watch_files() { begin_file_watch(); }
 
 bool send_frame(int socket, Bytes bytes) {
   const std::size_t size = bytes.size();
@@ -67,10 +63,7 @@ void LibraryCensus::dismiss_nodes() const {
 OpenedLibraries LibraryCensus::of_this_process() const {
   OpenedLibraries libraries;
   for (const LibraryRequest& request : library_requests()) libraries.add(request);
-  for (const auto& [path, build] : libraries_opened_since()) {
-    libraries.add(path, build, machine_);
-    note_loaded_code(path.c_str());
-  }
+  for (const auto& [path, build] : libraries_opened_since()) libraries.add(path, build, machine_);
   return libraries;
 }
 
@@ -93,7 +86,6 @@ OpenedLibraries LibraryCensus::take(bool keeper_has_notice) {
     ByteReader in{Bytes(reply)};
     libraries.merge(OpenedLibraries::decode(in));
   }
-  complete_file_notes();
   libraries.mark_namesakes();
   libraries.merge(inherited_);
   return libraries;

@@ -283,7 +283,7 @@ class AllocationTest(RaceCase):
         self.environment["TROTH_CHECKPOINT_MS"] = "1000000"
         options = ("--machines", 3, "--workers", 1, *LONG_GRACE, "--checkpoint-dir", "saved", "--resume", "race")
         program = (BIN.parent / "tests/relay_race", self.log, self.release_file)
-        command = list(map(str, (BIN / "troth", "run", *options, "--", *program)))
+        command = list(map(str, (BIN / "troth", "run", *options, "--continue", "--", *program)))
         earlier: list[str] = []
         for whom in ("the command", "all", "none"):
             with subprocess.Popen(command, env=self.environment, cwd=self.scratch, stdin=subprocess.DEVNULL) as run:

@@ -303,7 +303,7 @@ class RunTest(MailCase):
     def test_a_resumed_run_writes_the_files_that_a_killed_one_had_not(self) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
         command = ("run", "--workers", 1, "--nodes", 1, "--out", self.out, "--checkpoint-dir",
-                   self.scratch / "lasting", "--resume", "talk", "--", PEN_PAL, "echo")
+                   self.scratch / "lasting", "--resume", "talk", "--continue", "--", PEN_PAL, "echo")
         (self.out / "out-0/blocked").mkdir(parents=True)
         run = self.start(*command)
         job = self.find_run()
@@ -328,7 +328,7 @@ class RunTest(MailCase):
     def test_a_resumed_run_goes_on_with_the_next_message(self) -> None:
         for is_last in (False, True):
             run = self.start("run", "--workers", 1, "--nodes", 1, "--out", self.out, "--checkpoint-dir",
-                             self.scratch / "lasting", "--resume", "talk", "--", PEN_PAL, "echo")
+                             self.scratch / "lasting", "--resume", "talk", "--continue", "--", PEN_PAL, "echo")
             job = self.find_run()
             self.send_next(job)
             eventually("it is answered", (self.out / f"out-{self.turns - 1}").exists)
