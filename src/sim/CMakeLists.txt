@@ -1,3 +1,7 @@
+# Whatever links this is compiled with its fault points: see base/plant.hpp.
+add_library(troth_plants STATIC plants.cpp)
+target_compile_definitions(troth_plants PUBLIC TROTH_SIMULATED)
+
 # The runtime's own sources, compiled again so that a simulated thread can stop at any atomic operation.
 file(GLOB runtime CONFIGURE_DEPENDS ../runtime/domain/*.cpp ../runtime/promise/*.cpp ../runtime/store/*.cpp
   ../runtime/budget/*.cpp ../runtime/place/*.cpp ../runtime/task/*.cpp ../runtime/job/*.cpp ../runtime/checkpoint/*.cpp
@@ -5,7 +9,7 @@ file(GLOB runtime CONFIGURE_DEPENDS ../runtime/domain/*.cpp ../runtime/promise/*
 list(FILTER runtime EXCLUDE REGEX _disk.cpp$)
 add_library(troth_preemptible STATIC ${runtime})
 target_compile_options(troth_preemptible PUBLIC -include${CMAKE_CURRENT_SOURCE_DIR}/preemption.hpp)
-target_compile_definitions(troth_preemptible PRIVATE TROTH_SIMULATED)
+target_link_libraries(troth_preemptible PUBLIC troth_plants)
 set_target_properties(troth_preemptible PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 troth_batch(troth_preemptible)
 

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "memory/heap.hpp"
+#include "sim/plants.hpp"
 
 namespace troth::sim {
 namespace {
@@ -39,6 +40,7 @@ Findings sweep(const Sweep& plan, const std::function<Probes(std::uint64_t)>& ru
     std::uint64_t seed;
     std::unique_ptr<memory::Mapping> result;
   };
+  const std::string planting = planting_prefix();
   Findings findings;
   std::map<pid_t, Child> children;
   for (std::uint64_t started = 0;;) {
@@ -65,7 +67,8 @@ Findings sweep(const Sweep& plan, const std::function<Probes(std::uint64_t)>& ru
     if (WIFSIGNALED(status) && WTERMSIG(status) != SIGABRT) {
       fmt::print(stderr, "the run died of signal {}\n", WTERMSIG(status));
     }
-    fmt::print(stderr, "seed {} failed; replay it with: {}\n", child.seed, plan.replay(child.seed));
+    fmt::print(stderr, "seed {} failed; replay it with: {}{}\n", child.seed, planting,
+               plan.replay(child.seed));
   }
 }
 

@@ -16,6 +16,9 @@ set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TE
 
 target_sources(sim_test PRIVATE due_test.cpp rest_test.cpp second_run_test.cpp)
 
+add_test(NAME sim_plants COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/check-plants)
+set_tests_properties(sim_plants PROPERTIES TIMEOUT 900 ENVIRONMENT TROTH_BUILD=${PROJECT_BINARY_DIR})
+
 # AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.
 if(NOT TROTH_SANITIZE MATCHES thread)
   add_test(NAME sim_command COMMAND troth-sim random --seed 1001 --seeds 150 --jobs 2)

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/plant.hpp"
 #include "base/seconds.hpp"
 #include "launch/copies.hpp"
 #include "runtime/checkpoint/saver.hpp"
@@ -322,7 +323,7 @@ void Checkpointer::tend(Instant now) {
   const bool drains = stage() == Stage::draining;
   gives_up_at_ = drains && is_in_the_way() ? std::min(gives_up_at_, now + longest_hindrance) : Instant::max();
   if (drains && (now >= gives_up_at_ || is_unaffordable())) give_up();
-  if (now < next_cut()) return;
+  if (now < (planted<"stall-hidden"> ? next_ : next_cut())) return;
   next_ = Instant::max();
   if (cancelled_.load()) return;
   wave_done_ = false;
@@ -334,7 +335,7 @@ void Checkpointer::tend(Instant now) {
 
 void Checkpointer::drain() {
   waves_.ask(Inquiry::drain, {}, [this](const Answer& drained) {
-    if (drained.sums[sent] != drained.sums[landed]) return drain();
+    if (drained.sums[sent] != drained.sums[landed] && !planted<"set-still-queued">) return drain();
     if (std::exchange(work_at_cut_, drained.sums[work_done]) == drained.sums[work_done] &&
         drained.sums[at_work] == 0)
       not_before_ = std::max(not_before_, domain_.clock.now() + rest_after_idle_cut);
@@ -353,11 +354,14 @@ void Checkpointer::drain() {
   });
 }
 
-std::uint64_t Checkpointer::dealings() const { return messenger_.sent() + messenger_.received(); }
+std::uint64_t Checkpointer::dealings() const {
+  return messenger_.sent() + (planted<"salvage-ignores-arrivals"> ? 0 : messenger_.received());
+}
 
 // Workers post at any time, so this is asked again once they have drained.
 bool Checkpointer::has_dealt() const {
-  return salvage_base_ < quiet_since_ || dealings() != dealings_at_arm_;
+  return (salvage_base_ < quiet_since_ && !planted<"salvage-after-dealings">) ||
+         dealings() != dealings_at_arm_;
 }
 
 void Checkpointer::salvage(Epoch base) {
@@ -380,7 +384,8 @@ void Checkpointer::tend_salvage() {
   }
   const std::optional<Answer> drained = when_drained();
   if (!drained) return;
-  if (drained->sums[unsavable] != 0 || has_dealt()) return end_salvage({});
+  if (drained->sums[unsavable] != 0 || (has_dealt() && !planted<"salvage-drains-a-message">))
+    return end_salvage({});
   salvage_ = Salvage::saving;
   save(true);
 }

@@ -1,5 +1,6 @@
 #include "runtime/domain/scheduler.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
@@ -54,6 +55,7 @@ bool Scheduler::is_at_rest(std::uint32_t blocked) const {
   };
   if (asleep_.load() + blocked + waiters < workers_) return false;
   const std::uint32_t rests = rests_.load();
+  if (planted<"idle-by-count">) return none_can_run() && asleep_.load() + blocked == workers_;
   return all_rest() && none_can_run() && all_rest() && rests_.load() == rests;
 }
 
@@ -262,7 +264,7 @@ void Scheduler::block(std::uint32_t thread) {
   threads_[thread].state.store(WorkerState::blocked);
   // The agent stops ticking if it sees everyone asleep, which a worker can seem to be just before it finds
   // work.
-  signals_.wake_agent();
+  if (!planted<"agent-left-asleep">) signals_.wake_agent();
 }
 
 bool Scheduler::claim_sleeper(std::uint32_t thread) {

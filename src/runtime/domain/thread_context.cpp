@@ -1,5 +1,6 @@
 #include "runtime/domain/thread_context.hpp"
 
+#include "base/plant.hpp"
 #include "base/text.hpp"
 #include "runtime/domain/names.hpp"
 
@@ -28,6 +29,7 @@ ThreadContext::~ThreadContext() {
 
 void ThreadContext::run_out(std::size_t needed_bytes) {
   domain_.budget.fail(needed_bytes);
+  if (planted<"shortage-caught">) throw std::bad_alloc();
   // An exception could be caught and turned into a value, and the caller may hold a lock. So it stays here
   // until the process ends.
   for (;;) domain_.clock.sleep(std::chrono::hours(1));
@@ -247,7 +249,7 @@ bool ThreadContext::retain_for_checkpoint(Cell& cell) {
 }
 
 void ThreadContext::recycle(Cell& cell) {
-  if (retain_for_checkpoint(cell)) return;
+  if (!planted<"free-before-save"> && retain_for_checkpoint(cell)) return;
   if (cell.away) {
     return_locator(cell);
   } else if (cell.value_bytes.load(std::memory_order_relaxed) >= least_evicted_bytes) {

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "base/plant.hpp"
 #include "memory/returned_pages.hpp"
 #include "runtime/domain/names.hpp"
 #include "runtime/domain/thread_context.hpp"
@@ -131,8 +132,10 @@ void Windows::vacate(ThreadContext& context, Locator locator) {
   const std::uint64_t generation = locator.generation % UINT16_MAX + 1;
   const Window window = (*this)[WindowId::at_home(locator)];
   // Relaxed: whoever uses the window next hears of it through a lock or a chain.
-  for (const Field field : {Field::waiting, Field::source, Field::bulk, Field::lent, Field::tree_attaches})
+  for (const Field field : {Field::waiting, Field::source, Field::bulk, Field::lent, Field::tree_attaches}) {
+    if (planted<"window-reused-as-it-is"> && (field == Field::waiting || field == Field::source)) continue;
     window[field].store(0, std::memory_order_relaxed);
+  }
   for (const Field field : {Field::attaches, Field::releases})
     window[field].store(generation << 32, std::memory_order_relaxed);
   if (locator.slot >= first_own_slot_) return;

@@ -1,5 +1,6 @@
 #include "runtime/promise/copy_cache.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/look_ahead.hpp"
 
 namespace troth::runtime {
@@ -156,12 +157,13 @@ void CopyCache::evict(LockedLink link) {
   count_copy(*link->details.load(relaxed), 0);
   Cell& cell = link.cell();
   // The conductor would fetch the job's result again and again, and never see it.
-  if (cell.address == root_address) return;
+  if (cell.address == root_address && !planted<"result-evicted">) return;
   link->evicted = true;
   Parcel* copy = nullptr;
   {
     const std::lock_guard hold(cell.lock);
     copy = std::exchange(cell.value, nullptr);
+    if (planted<"eviction-ends-attach">) cell.wanted.store(false);
     if (copy != nullptr) cell.state.store(0);
   }
   link.unlock();
@@ -214,7 +216,9 @@ void CopyCache::make_room(std::size_t bytes) {
 std::byte* Outlet::take_buffer(std::size_t size, Need need) {
   CopyCache(context_).make_room(size);
   // What has come is not evictable until it has been handled, and any number of peers may be sending.
-  if (need == Need::optional && !context_.domain().budget.has_room_for_arrival(size)) return nullptr;
+  if (need == Need::optional && !planted<"pushed-without-room"> &&
+      !context_.domain().budget.has_room_for_arrival(size))
+    return nullptr;
   void* const memory = allocate(sizeof(Block) + size);
   return memory != nullptr ? (new (memory) Block{.size = size})->data() : nullptr;
 }

@@ -1,5 +1,6 @@
 #include "runtime/promise/dataflow.hpp"
 
+#include "base/plant.hpp"
 #include "base/require.hpp"
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/copy_cache.hpp"
@@ -237,7 +238,13 @@ void Dataflow::set(Cell& cell, Parcel& value, Epoch epoch, std::int64_t priority
   cell.value = &value;
   note_size(cell, value);
   cell.value_epoch.store(epoch, std::memory_order_release);
-  wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), &value);
+  if (planted<"lost-wakeup">) {
+    const std::uintptr_t waiters = cell.state.load();
+    cell.state.store(set_state);
+    wake(cell, waiters, &value);
+  } else {
+    wake(cell, cell.state.exchange(set_state, std::memory_order_acq_rel), &value);
+  }
   if (is_evictable(value)) let_rest(*this, cell, value, true);
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/promise/directory.hpp"
 
+#include "base/plant.hpp"
 #include "base/require.hpp"
 #include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/copy_cache.hpp"
@@ -76,7 +77,8 @@ void Directory::open_window(Link& link) {
 
 void Directory::offer(Link& link) {
   Cell& cell = cell_of(link);
-  if (!cell.locator || links_.restoring.load() || link.offered) return;
+  if (!cell.locator || (!planted<"published-while-restoring"> && links_.restoring.load()) || link.offered)
+    return;
   link.offered = true;
   revive(link);
   context_.outlet().newly_shared.push_back(&cell);
@@ -113,7 +115,7 @@ Cell* Directory::cell_at_home(const Domain& domain, const Address& address) {
 void Directory::revive(Link& link) {
   if (cell_of(link).references.fetch_add(1, std::memory_order_acq_rel) != linked_bit) return;
   if (link.state == Link::State::used) {
-    ++details(link).stale_drops;
+    if (!planted<"drop-overtaken">) ++details(link).stale_drops;
   } else {
     CopyCache(context_).revive(link);
   }

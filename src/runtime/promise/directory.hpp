@@ -10,6 +10,7 @@
 #include <functional>
 #include <mutex>
 
+#include "base/plant.hpp"
 #include "runtime/domain/names.hpp"
 #include "runtime/promise/image.hpp"
 
@@ -21,7 +22,10 @@ class Shares {
  public:
   explicit Shares(std::uint64_t seed) : seed_(seed) {}
 
-  std::uint64_t next() { return seed_ * (child_name(position_++, 0) | 1); }
+  std::uint64_t next() {
+    if (planted<"early-free">) return seed_ != 0 ? 1 : 0;
+    return seed_ * (child_name(position_++, 0) | 1);
+  }
 
  private:
   std::uint64_t seed_;

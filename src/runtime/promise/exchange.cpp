@@ -1,5 +1,6 @@
 #include "runtime/promise/exchange.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/carried.hpp"
 #include "runtime/promise/cold_window.hpp"
@@ -62,6 +63,10 @@ bool end_attach_with_own_copy(Cell& proxy) {
 void on_recheck(Dataflow& flow, const Message& message) {
   Cell& proxy = attached_proxy(flow.domain(), message);
   if (message.words[0] != 0) end_read(flow, proxy, false);
+  if (planted<"setter-not-answered">) {
+    proxy.wanted.store(false);
+    return flow.release(proxy);
+  }
   end_attach_with_own_copy(proxy) ? flow.release(proxy) : attach_again(flow, proxy, nobody);
 }
 
@@ -111,7 +116,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
     return on_redirect(flow, message);
   }
   const auto header = message.in.get<ValueHeader>();
-  domain.cut.enter(header.epoch);
+  if (!planted<"message-without-epoch">) domain.cut.enter(header.epoch);
   const auto [ordinal, progress, late, frontier] = message.words;
   if (frontier != 0) domain.uplink.frontier.advance(static_cast<std::int64_t>(frontier), domain.clock);
   if (late == 0) flow.thread().attached_early.add(1);

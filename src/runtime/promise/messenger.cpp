@@ -1,5 +1,6 @@
 #include "runtime/promise/messenger.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/export.hpp"
 
 namespace troth::runtime {
@@ -59,7 +60,7 @@ void Messenger::flush_without_patience() {
 
 void Messenger::seal() {
   uplink_.sealed.store(true);
-  if (transport_) transport_->seal();
+  if (transport_ && !planted<"salvage-hears-a-message">) transport_->seal();
 }
 
 bool Messenger::is_cut_off() const {

@@ -1,5 +1,6 @@
 #include "runtime/promise/publisher.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/carried.hpp"
 #include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/subscriptions.hpp"
@@ -146,7 +147,8 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
 
 void Publisher::withdraw(Window window, Parcel& value) {
   // Until now the parcel has kept its promises alive, whatever their weights.
-  if (const std::uint64_t lent = value.handle_count != 0 ? window[Field::lent].load() : 0; lent != 0) {
+  const std::uint64_t lent = value.handle_count != 0 ? window[Field::lent].load() : 0;
+  if (lent != 0 && !planted<"lent-not-settled">) {
     Directory directory(context_);
     Shares shares(lent);
     const auto settle = [&](Parcel& parcel) {
@@ -155,7 +157,9 @@ void Publisher::withdraw(Window window, Parcel& value) {
       }
     };
     settle(value);
-    for (Parcel* const carried : window.pointer<Export>(Field::source)->carried()) settle(*carried);
+    if (!planted<"carried-not-settled">) {
+      for (Parcel* const carried : window.pointer<Export>(Field::source)->carried()) settle(*carried);
+    }
   }
   free_exports(window);
 }

@@ -1,5 +1,6 @@
 #include "runtime/promise/pulls.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
@@ -190,6 +191,7 @@ void Pulls::feed(ThreadContext& context, Pull& pull) {
   // Otherwise the relay publishes the value when it is set. A small bulk would be pushed, landed or not.
   const bool is_piecemeal = pull.size > pushed_bulk_bytes && pull.awaited == 0 && pull.landed != pull.size;
   if (!is_piecemeal || !relays_.enter(*pull.proxy)) return;
+  if (planted<"listed-before-arrival">) (void)SharedBuffers(context).give_names(*pull.parcel, false);
   pull.feeds = Publisher(context).publish_at_relay(*pull.proxy, *pull.parcel, pull.names, pull.landed);
   if (!pull.feeds) relays_.leave(*pull.proxy);
 }

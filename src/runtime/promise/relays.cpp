@@ -1,5 +1,6 @@
 #include "runtime/promise/relays.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/promise/publisher.hpp"
@@ -25,7 +26,8 @@ Cell& Relays::on_opened(ThreadContext& context, const Message& message) {
     context.unpin(proxy, *value);
     return proxy;
   }
-  attach_proxy(context, proxy, static_cast<std::int64_t>(message.words[3]));
+  if (!planted<"relay-without-value">)
+    attach_proxy(context, proxy, static_cast<std::int64_t>(message.words[3]));
   return proxy;
 }
 
@@ -65,7 +67,10 @@ void Relays::tend(ThreadContext& context, Instant now) {
 void Relays::close(ThreadContext& context, std::uint32_t slot) {
   const Window window = domain_.windows[{WindowId::relays, slot}];
   // Whoever uses it now will say when it is unused again.
-  if (std::uint64_t users = 0; !window[Field::users].compare_exchange_strong(users, closing_bit)) return;
+  if (std::uint64_t users = 0; !window[Field::users].compare_exchange_strong(users, closing_bit)) {
+    if (!planted<"relay-closed-in-use">) return;
+    window[Field::users].fetch_add(closing_bit);
+  }
   if (window[Field::awaits].load() != 0) {
     // Its children have been served from a pull, or by a thread that has not quite finished.
     on_unused(slot);

@@ -1,5 +1,6 @@
 #include "runtime/promise/subscriptions.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
@@ -11,7 +12,7 @@ namespace {
 bool meet(Link& link) {
   link.is_half_met = !link.is_half_met;
   cell_of(link).references.fetch_add(link.is_half_met ? 1 : -1, std::memory_order_acq_rel);
-  return link.is_half_met;
+  return link.is_half_met || planted<"subscription-forgotten">;
 }
 
 }  // namespace

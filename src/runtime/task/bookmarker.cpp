@@ -1,5 +1,7 @@
 #include "runtime/task/bookmarker.hpp"
 
+#include "base/plant.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -247,9 +249,9 @@ void Bookmarker::count_effect() {
   if (!repeats_)
     return void(done = {so_far_.effects, so_far_.made, so_far_.facts, history.effects, history.buffers});
   if (so_far_.effects != done.effects) return;
-  if (so_far_.made != done.made || history.effects != done.effects_hash ||
-      history.buffers != done.buffers_hash)
-    diverge();
+  const bool differs = so_far_.made != done.made || history.effects != done.effects_hash ||
+                       history.buffers != done.buffers_hash;
+  if (differs && !planted<"repeat-not-compared">) diverge();
   so_far_ = done;
   repeats_ = false;
   hashed_bytes_ = 0;

@@ -1,5 +1,6 @@
 #include "runtime/task/cut.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/store/spill.hpp"
 #include "runtime/task/saved_segment.hpp"
 
@@ -26,7 +27,9 @@ void list_overtaken(ThreadContext& context, Task& task, Epoch keep_through) {
   const std::lock_guard hold_list(cut.lock);
   // A cut that is dropped without a scan does not wait for this. The next must not get the record, since
   // the task runs within it.
-  if (cut.keep_through.load(std::memory_order_relaxed) != keep_through) return;
+  if (!planted<"record-for-a-dropped-cut"> &&
+      cut.keep_through.load(std::memory_order_relaxed) != keep_through)
+    return;
   if (!savable) cut.spoiled.store(true);
   std::byte* const room = cut.overtaken.extend(context, sizeof size + size);
   std::memcpy(room, &size, sizeof size);

@@ -1,6 +1,7 @@
 // A task's life on a worker, from the queue to its result. What it does in between is in effects.cpp.
 #include "runtime/task/worker.hpp"
 
+#include "base/plant.hpp"
 #include "runtime/budget/lock_waiters.hpp"
 #include "runtime/domain/names.hpp"
 #include "runtime/task/cut.hpp"
@@ -166,7 +167,7 @@ void Worker::wait_again(Task& task) {
 
 // Begins a segment. The epoch is read after the inputs, so it is at least as new as each of them.
 void Worker::claim(Task& task, bool goes_on) {
-  follow_epoch();
+  if (!planted<"await-in-the-old-epoch">) follow_epoch();
   save_if_overtaken(*this, task, epoch_);
   task.saved = {};
   task.result->task_epoch.store(goes_on ? epoch_ : 0, std::memory_order_relaxed);
@@ -517,7 +518,8 @@ bool Worker::may_move_from(const Cell& cell) const {
   // The epoch is read after the count, since a task of a newer epoch that has dropped its handle is in the
   // checkpoint, and needs the value.
   return !cell.away && cell.references.load(std::memory_order_acquire) == 1 &&
-         domain().cut.epoch.load(std::memory_order_acquire) == epoch_ &&
+         (planted<"moved-from-a-saved-reader"> ||
+          domain().cut.epoch.load(std::memory_order_acquire) == epoch_) &&
          cell.value_epoch.load(std::memory_order_relaxed) == epoch_;
 }
 
@@ -566,7 +568,8 @@ bool Worker::pass_value_on(Task& task, Cell& source) {
     return true;
   }
   // A value of a newer epoch must not become the effect of an older segment.
-  const bool usable = domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
+  const bool usable =
+      planted<"value-of-the-next-epoch"> || domain().cut.epoch.load(std::memory_order_acquire) == epoch_;
   if (usable) set(*task.result, *retain(*value), epoch_, task.spec.priority);
   unpin(source, *value);
   if (usable) release(source);
