@@ -9,5 +9,21 @@
 - **Weighed.** Asking a second member for the outcome, as the keepers' own etcd does, stalls a site that offers only one. It also comes too late: by then the damaged member has a mark of progress that the sound ones lack, so they seem to have lost writes.
 - **Cost.** Two more keys are read in each read, and four read and two written in each write, with no more round trips. A transaction takes 116 keys in place of 120.
   If the only endpoint has such damage, the cluster waits, and `status` names the echo whose deletion overrules that. So it does if the operator has deleted `coordinator` and etcd has since dropped its history.
-- **Left.** Damage to a mark or a receipt makes a member skip writes, after which its other keys agree and are merely old. If no other endpoint answers, it gives the answers of an etcd that was restored from a snapshot, and a running coordinator writes back to it alone.
-  Echoes of the marks would catch more of that, but not a member with an old last page. Never writing back would stall every real restore. The test is in tests/open/test_site_damage.py.
+
+## One member's word passed for a restore
+
+Damage to a mark or a receipt makes a member skip writes, after which its other keys agree and are merely old. If no other endpoint answered, it gave the answers of an etcd that was restored from a snapshot,
+and a running coordinator wrote back to it alone. A done job was then on that member only.
+
+| Option | |
+|---|---|
+| Echoes of the marks | Catches more damage, but not a member with an old last page |
+| Never write back | Stalls every real restore |
+| Count the endpoints that show the loss | Two endpoints may lead to one member, and the user may name only one |
+| **Count the members that show it, against etcd's own list** | Chosen. Each answer has its member's id. A restore replaces every member, and damage is one disk's. |
+
+The count comes before a write-back, before the others' marks are erased, and before `forget --force`. Learners do not count. It costs two requests to each endpoint, and only once a loss is seen.
+
+- **Cost.** After a real restore, a cluster that reaches only a minority of the members waits, as behind a proxy that always picks the same one. `status` says so. Its other marks are not erased meanwhile,
+  so a keeper that never heard of the lost writes may go on from the snapshot until it hears from one that did.
+- **Tests.** `test_one_that_seems_so_is_not_believed_until_most_members_are_named`, and `test_a_loss_that_most_members_show_is_written_back` for the other side.

@@ -499,6 +499,31 @@ bool EtcdStore::is_first_outvoted(Instant deadline) {
   return false;
 }
 
+EtcdStore::Poll EtcdStore::poll_members(const std::string& prefix, Instant deadline) {
+  json range = range_request(place_.records + prefix, end_of(place_.records + prefix));
+  range.front()["keys_only"] = true;
+  std::vector<Request> requests;
+  for (const std::string& endpoint : place_.endpoints(false)) {
+    requests.push_back({endpoint, "/v3/kv/txn", json{{"success", json::array({range})}}.dump()});
+    requests.push_back({endpoint, "/v3/cluster/member/list", "{}"});
+  }
+  Poll poll;
+  for (const Reply& reply : network_.call(std::move(requests), deadline)) {
+    const json answer = json::parse(reply.body, nullptr, false);
+    if (!reply.ok || !answer.is_object()) continue;
+    if (answer.contains("members")) {
+      const auto votes = [](const json& member) { return !member.value("isLearner", false); };
+      poll.members = std::max<std::size_t>(poll.members, std::ranges::count_if(answer["members"], votes));
+    } else if (answer.contains("responses")) {
+      std::vector<Record> records;
+      for (const auto& [key, version] : stamps_in(answer))
+        records.push_back({key.substr(std::min(key.size(), place_.records.size())), "", version});
+      poll.listings[answer.at("header").value("member_id", "")] = std::move(records);
+    }
+  }
+  return poll;
+}
+
 EtcdStore::Receipt EtcdStore::borrow_receipt() {
   const std::scoped_lock lock(mutex_);
   if (spare_receipts_.empty()) return {place_.receipts + std::to_string(receipts_made_++)};

@@ -64,6 +64,13 @@ class EtcdStore final : public Backend {
   // Whether two other members agree on the revisions of the first keys, and the first endpoint's differs.
   [[nodiscard]] bool is_first_outvoted(Instant deadline);
 
+  struct Poll {
+    std::size_t members = 0;  // that vote, whether or not an endpoint leads to them; 0 if none has said
+    std::map<std::string, std::vector<Record>> listings;  // by the member's id, without the values
+  };
+  // Asks every endpoint once for the keys that begin with `prefix`.
+  [[nodiscard]] Poll poll_members(const std::string& prefix, Instant deadline);
+
   // The next call begins with another endpoint than the one that last answered.
   void try_another() { ++favourite_; }
 

@@ -149,6 +149,16 @@ void SiteCatalog::save() {
 
 std::string SiteCatalog::Mark::key() const { return fmt::format("{}{}/{}", progress_prefix, epoch, writer); }
 
+SiteCatalog::Progress SiteCatalog::progress_in(const std::vector<Record>& marks) {
+  Progress progress;
+  for (const Record& record : marks) {
+    progress.push_back({std::stoull(record.key.substr(progress_prefix.size())), record.version,
+                        record.key.substr(record.key.rfind('/') + 1)});
+  }
+  std::ranges::sort(progress, std::greater(), &Mark::order);
+  return progress;
+}
+
 std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(const Progress& marks, Instant deadline) {
   std::optional<Progress> progress;
   for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
@@ -156,15 +166,24 @@ std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(const Progress& 
     const Listing listing = unchecked_.read(std::string(progress_prefix), true,
                                             progress ? now() + site_override_limit : deadline);
     if (listing.status != Status::ok) return std::nullopt;
-    progress.emplace();
-    for (const Record& record : listing.records) {
-      progress->push_back({std::stoull(record.key.substr(progress_prefix.size())), record.version,
-                           record.key.substr(record.key.rfind('/') + 1)});
-    }
-    std::ranges::sort(*progress, std::greater(), &Mark::order);
+    progress = progress_in(listing.records);
     if (!has_lost_writes(*progress, marks)) break;
   }
   return progress;
+}
+
+std::string SiteCatalog::doubt_loss(const std::function<bool(const Progress&)>& shows_it) {
+  const EtcdStore::Poll poll =
+      unchecked_.poll_members(std::string(progress_prefix), now() + site_override_limit);
+  const std::size_t witnesses = std::ranges::count_if(
+      poll.listings, [&](const auto& each) { return shows_it(progress_in(each.second)); });
+  if (poll.members == 0) return "the site's etcd seems to lack writes, and does not say which members it has";
+  if (2 * witnesses > poll.members) return "";
+  return fmt::format(
+      "the site's etcd seems to lack writes, but only {} of its {} members show that, and may be damaged; "
+      "name "
+      "every member in --etcd-endpoints, and see that they answer",
+      witnesses, poll.members);
 }
 
 bool SiteCatalog::has_lost_writes(const Progress& progress, const Progress& marks) {
@@ -262,15 +281,17 @@ bool SiteCatalog::is_fit(Instant deadline) {
   if (fit_) return true;
   const Progress known = known_marks();  // before the read, which must not be blamed for a later one
   const std::optional<Progress> progress = read_progress(known, deadline);
-  std::string objection;
-  if (progress && has_lost_writes(*progress, known)) {
+  const auto lacks_writes = [&](const Progress& found) { return has_lost_writes(found, known); };
+  const bool seems_lost = progress && lacks_writes(*progress);
+  std::string objection = seems_lost ? doubt_loss(lacks_writes) : "";
+  if (seems_lost && objection.empty()) {
     if (write_back(*progress)) return false;                     // the next call finds it fit
     disown(*progress, std::max(deadline, now() + unfit_pause));  // silent endpoints may have used it up
     objection = fmt::format(
         "the site's etcd has lost writes; bring its data back, or go on without them with `troth forget "
         "--force {}`",
         options_.site_etcd.endpoints.front());
-  } else if (progress && !version_known_) {
+  } else if (progress && !seems_lost && !version_known_) {
     const SiteSurvey survey =
         survey_site(network_, options_.site_etcd.endpoints, std::min(deadline, now() + version_limit));
     objection = survey.objection;
@@ -374,12 +395,16 @@ std::string SiteCatalog::problem() const {
 
 std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool force) {
   if (std::ranges::find_first_of(lost, options_.site_etcd.endpoints) == lost.end()) return "";
-  const Instant deadline = now() + site_override_limit;
+  Instant deadline = now() + site_override_limit;
   const Progress known = known_marks();
   const std::optional<Progress> progress = read_progress(known, deadline);
-  if (!progress ||
-      (!has_lost_writes(*progress, known) && adds_up_ && read_all(deadline).status != Status::conflict))
-    return "";
+  if (!progress) return "";
+  const bool lacks_marks = has_lost_writes(*progress, known);
+  if (!lacks_marks && adds_up_ && read_all(deadline).status != Status::conflict) return "";
+  // Records are said not to add up only once every endpoint has been asked for them.
+  const auto shows_it = [&](const Progress& found) { return !lacks_marks || has_lost_writes(found, known); };
+  if (std::string doubt = doubt_loss(shows_it); !doubt.empty()) return doubt;
+  deadline = now() + site_override_limit;
   if (!force) return "the site's etcd lacks writes that were confirmed; give --force to lose them";
   if (progress->empty() && unchecked_.read("", true, deadline).records.empty())
     return "the site's etcd has no catalog of this cluster; restore one, or give a new cluster empty folders";

@@ -4,6 +4,8 @@
 // the newest of those that it has written or heard of, its *mark*, on its disk, and every call is conditional
 // on the etcd having it. So an etcd that has gone back answers nothing, until it returns or a new epoch is
 // begun in it: by a coordinator that has written back all that it lacks, or by the operator.
+// A damaged member gives the same answers as a snapshot, so neither happens unless most members show the
+// loss.
 #pragma once
 
 #include "catalog/copy.hpp"
@@ -56,8 +58,11 @@ class SiteCatalog final : public Backend {
   void renew_certificates();
   [[nodiscard]] Mark mark() const;
   void raise(const Mark& mark);
+  [[nodiscard]] static Progress progress_in(const std::vector<Record>& marks);
   // That of an endpoint which has the `marks`, if any that answers has.
   [[nodiscard]] std::optional<Progress> read_progress(const Progress& marks, Instant deadline);
+  // "" if most of the etcd's members show a loss, or else a sentence for the operator.
+  [[nodiscard]] std::string doubt_loss(const std::function<bool(const Progress&)>& shows_it);
   [[nodiscard]] Progress known_marks() const;
   [[nodiscard]] static bool has_lost_writes(const Progress& progress, const Progress& marks);
   [[nodiscard]] std::string next_epoch_key(const Progress& progress) const;

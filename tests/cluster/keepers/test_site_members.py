@@ -126,6 +126,35 @@ class DamagedMemberTest(MembersCase):
         self.finish("last")
         self.assert_others_have("last")
 
+    def test_one_that_seems_so_is_not_believed_until_most_members_are_named(self) -> None:
+        self.begin([self.damaged])
+        self.pause_and_shift(rb"/records/progress/0/\w+")
+        marks = {key for key in pairs_of(self.sound) if b"/records/progress/" in key}
+        self.attempt("submit", "--dir", self.dir, "--id", "early", "--timeout", 3, *self.scripted())
+        doubt = "only 1 of its 3 members show that"
+        eventually("it says why it waits", lambda: doubt in self.status()["catalog"]["problem"])
+        code, _, said = self.attempt("forget", "--dir", self.dir, "--force", self.damaged.url)
+        self.assertNotEqual(code, 0)
+        self.assertIn(doubt, said)
+        for member in self.members:
+            self.assertEqual({key for key in pairs_of(member) if b"/records/progress/" in key}, marks)
+        self.troth("down")
+        self.troth("up", "--etcd-endpoints", ",".join(each.url for each in self.members), *self.damaged.files)
+        self.finish("later")
+        self.assert_others_have("earlier")
+        self.assert_others_have("later")
+
+    def test_a_loss_that_most_members_show_is_written_back(self) -> None:
+        self.begin(self.members)
+        self.members[2].stop()
+        pairs = pairs_of(self.sound)
+        for key in (key for key in pairs if re.search(rb"/records/(job/|progress/)", key)):
+            self.sound.post("/v3/kv/deleterange", json.dumps({"key": pairs[key]["key"]}).encode())
+        self.finish("later")
+        self.members[2].start("7130")
+        self.assert_others_have("earlier")
+        self.assert_others_have("later")
+
     def await_refusal(self) -> str:
         """Returns the key whose deletion overrules it."""
 
