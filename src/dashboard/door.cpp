@@ -8,6 +8,8 @@
 #include <chrono>
 #include <memory>
 
+#include "base/tls_settings.hpp"
+
 namespace troth::dashboard {
 
 namespace {
@@ -42,7 +44,7 @@ int complete(SSL* link, Clock::time_point deadline, const std::function<int()>& 
 }  // namespace
 
 Door::Door(Site site, const security::Identity& identity) : site_(std::move(site)) {
-  SSL_CTX_set_min_proto_version(context_.native_handle(), TLS1_2_VERSION);
+  reset_tls_settings(context_.native_handle());
   context_.use_certificate_chain(boost::asio::buffer(identity.certificate));
   context_.use_private_key(boost::asio::buffer(identity.key), boost::asio::ssl::context::pem);
 }

@@ -8,6 +8,7 @@
 #include <boost/asio/ssl.hpp>
 #include <sstream>
 
+#include "base/tls_settings.hpp"
 #include "base/whole_file.hpp"
 #include "security/certificate.hpp"
 
@@ -34,6 +35,7 @@ Ancestry ancestry_in(const std::string& name) {
 std::string issuer_at(const std::string& host, std::uint16_t port) {
   asio::io_context events;
   asio::ssl::context context(asio::ssl::context::tls_client);
+  reset_tls_settings(context.native_handle());
   asio::ssl::stream<asio::ip::tcp::socket> stream(events, context);
   std::string issuer;
   stream.set_verify_mode(asio::ssl::verify_peer);

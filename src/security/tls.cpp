@@ -6,6 +6,7 @@
 #include <boost/asio/error.hpp>
 #include <stdexcept>
 
+#include "base/tls_settings.hpp"
 #include "base/whole_file.hpp"
 
 namespace troth::security {
@@ -21,9 +22,7 @@ ssl::context make_tls_context(const Credentials& credentials) {
 
 ssl::context make_tls_context(const std::filesystem::path& authority, const CertificateFiles& own) {
   ssl::context context(ssl::context::tls);
-  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  // Sessions are never resumed, and an unread ticket would make an idle connection look readable.
-  SSL_CTX_set_num_tickets(context.native_handle(), 0);
+  reset_tls_settings(context.native_handle());
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
 
   boost::system::error_code failure;

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/require.hpp"
+#include "base/tls_settings.hpp"
 
 namespace troth::rma {
 
@@ -115,9 +116,10 @@ Digest digest_of(std::string_view text) {
 TlsContext::TlsContext(std::string_view key)
     : secret_(digest_of(key)), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* const context = context_.get();
-  require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+  reset_tls_settings(context);
+  require(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
               SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
-              SSL_CTX_set1_groups_list(context, "X25519") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1,
+              SSL_CTX_set1_groups_list(context, "X25519") == 1,
           "cannot set up TLS");
   SSL_CTX_set_app_data(context, secret_.data());
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
