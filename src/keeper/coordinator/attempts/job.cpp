@@ -34,18 +34,6 @@ constexpr Duration sighting_patience = 15s;
 constexpr Duration tally_period =
     30s;  // of what a job has spent, a crash of the whole cluster loses this much
 
-// A machine that is lost drops out of the sums before its attempt stops, but what it spent stays spent.
-Tally with_spent_of(const Tally& earlier, Tally tally) {
-  tally.tasks = std::max(tally.tasks, earlier.tasks);
-  tally.peak_bytes = std::max(tally.peak_bytes, earlier.peak_bytes);
-  tally.network_bytes = std::max(tally.network_bytes, earlier.network_bytes);
-  tally.cpu_seconds = std::max(tally.cpu_seconds, earlier.cpu_seconds);
-  tally.work_seconds = std::max(tally.work_seconds, earlier.work_seconds);
-  tally.fraction = std::max(tally.fraction, earlier.fraction);
-  tally.parts.include(earlier.parts);
-  return tally;
-}
-
 }  // namespace
 
 Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<MailPage> mail)
@@ -128,7 +116,7 @@ void Job::use_lessons(Lessons::Use use) {
 void Job::save(Action then) {
   record_.lessons = nullptr;
   if (record_.attempts > 0 && !has_ended(record_.state)) use_lessons(Lessons::Use::write);
-  const Tally tally = current_ ? current_->tally : Tally();
+  const Tally tally = current_ ? current_->tally() : Tally();
   record_.running = {tally.tasks, tally.cpu_seconds, tally.network_bytes};
   saved_at_ = now();
   ++writes_;
@@ -202,16 +190,15 @@ void Job::advance(const Tallies& tallies) {
   if (has_ended(record_.state)) return;
   if (!current_) restarts_.note_waiting(now());
   if (!current_) return shelter_checkpoint();
-  if (const auto own = tallies.find(current_->run.order().token); own != tallies.end()) hear(own->second);
-  if (!current_->ending) watch_trunk();
-  if (!current_->ending) current_->signal.finishing ? finish() : drive();
-  if (const std::optional<Ending> ending = current_ ? current_->ending : std::nullopt)
+  if (const auto own = tallies.find(current_->order().token); own != tallies.end()) hear(own->second);
+  if (!current_->ending()) watch_trunk();
+  if (!current_->ending()) current_->signal().finishing ? finish() : drive();
+  if (const std::optional<Ending> ending = current_ ? current_->ending() : std::nullopt)
     ending->kind == Ending::Kind::fails_job ? end("failed", ending->reason) : close_attempt(*ending);
 }
 
 void Job::hear(const Tally& tally) {
-  current_->tally = with_spent_of(current_->tally, tally);
-  current_->progress.note(current_->tally, now());
+  current_->hear(tally);
   note_groups(tally.groups);
   if (writes_ == 0 && now() > saved_at_ + tally_period) save();
 }
@@ -360,28 +347,9 @@ void Job::repair() {
 
 // A machine whose program or input was damaged may have spoilt the result, so none may be left unheard.
 bool Job::awaits_audits() {
-  const Run& run = current_->run;
-  if (current_->audited.size() == run.order().working) return false;
-  for (std::size_t position = 0; position < run.order().working; ++position) {
-    const std::string name = run.order().machines[position];
-    if (current_->audited.contains(name)) continue;
-    const Share* const share = run.share_of(position);
-    if (share == nullptr) {
-      stop(name + " was lost before it had checked its copy of the program");
-      return true;
-    }
-    if (share->verdict.trouble == Trouble::damaged || share->verdict.trouble == Trouble::failed ||
-        share->verdict.trouble == Trouble::unfit) {
-      handle({{name, share->verdict}});
-      return true;
-    }
-    if (share->measured) {
-      current_->audited.insert(name);
-    } else {
-      waiting_ = name + " is checking its copy of the program";
-    }
-  }
-  if (current_->audited.size() < run.order().working) return true;
+  if (current_->is_audited()) return false;
+  if (const std::optional<Finding> finding = current_->collect_audits(waiting_)) handle({*finding});
+  if (!current_->is_audited()) return true;
   waiting_.clear();
   return false;
 }
@@ -395,7 +363,7 @@ void Job::finish() {
   }
   if (saved_.result_figures.is_null() || saved_.result.hash != record_.result.hash) return;
   result_->advance();
-  const Roster::Entry* source = leadership_.roster.find(current_->run.order().machines.front());
+  const Roster::Entry* source = leadership_.roster.find(current_->order().machines.front());
   const bool stranded =
       source != nullptr && source->state == "down" && !source->fault().empty() && !result_->secure();
   if (result_->out_of_reach() || stranded) return stop("the result was lost before it had been copied");
@@ -405,8 +373,8 @@ void Job::finish() {
 }
 
 Json Job::final_figures() const {
-  Json figures = current_->figures;
-  Usage usage = current_->run.usage();
+  Json figures = current_->figures();
+  Usage usage = current_->run().usage();
   const auto restored = figures.value("restored_tasks", std::uint64_t{0});
   figures["groups"] = group_figures();
   figures["tasks_rerun"] =
@@ -416,9 +384,9 @@ Json Job::final_figures() const {
                                                            usage.least_shared_bytes, usage.most_shared_bytes);
   figures["start_seconds"] = record_.start_seconds;
   figures["network_bytes"] = record_.earlier_network_bytes + figures.value("network_bytes", std::uint64_t{0});
-  figures["cores"] = current_->run.cores(own_machines());
+  figures["cores"] = current_->run().cores(own_machines());
   figures["machines"] = own_machines().size();
-  double restored_work = current_->progress.at_start().work_seconds;
+  double restored_work = current_->progress().at_start().work_seconds;
   if (!figures["groups"].is_null()) span_all_attempts(figures, usage, std::exchange(restored_work, 1e-9));
   judge_efficiency(figures, usage, restored_work);
   return figures;
@@ -445,8 +413,8 @@ void Job::end(const std::string& state, const std::string& error) {
     record_.segments.clear();
   } else if (current_) {
     // Clients see it as running for a moment longer.
-    note_spent(current_->tally);
-    record_.checkpoint_effort = current_->progress.total();
+    note_spent(current_->tally());
+    record_.checkpoint_effort = current_->progress().total();
   }
   record_.lacking.clear();
   record_.result_figures = nullptr;
@@ -567,8 +535,8 @@ Json Job::summary() const {
     summary[current_ || (accepted_ && !inputs_->out_of_reach()) ? "note" : "waiting"] =
         "the program and inputs need two copies: " + inputs_->problem();
   }
-  (current_ ? current_->progress : JobProgress(record_.checkpoint_effort)).describe(summary, now());
-  const Tally tally = current_ ? current_->tally : Tally();
+  (current_ ? current_->progress() : JobProgress(record_.checkpoint_effort)).describe(summary, now());
+  const Tally tally = current_ ? current_->tally() : Tally();
   summary.update({{"network_bytes", record_.earlier_network_bytes + tally.network_bytes},
                   {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds}});
   summary["groups"] = group_figures();
@@ -578,10 +546,10 @@ Json Job::summary() const {
   summary.update({{"tasks_waiting", tally.waiting},
                   {"tasks_ready", tally.ready},
                   {"memory_bytes", tally.memory_bytes},
-                  {"cores", current_->run.cores(own_machines())},
+                  {"cores", current_->run().cores(own_machines())},
                   {"machines", own_machines().size()}});
   if (!tally.note.empty()) summary["note"] = tally.note;
-  if (current_->signal.finishing && !result_->problem().empty()) {
+  if (current_->signal().finishing && !result_->problem().empty()) {
     summary["waiting"] = "the result needs two copies: " + result_->problem();
   }
   return summary;

@@ -12,14 +12,13 @@
 // 5. An attempt stops only at the end of advance(), or with its job. What outlasts it is in the record.
 #pragma once
 
+#include "keeper/coordinator/attempts/current_attempt.hpp"
 #include "keeper/coordinator/attempts/job_crew.hpp"
-#include "keeper/coordinator/attempts/job_progress.hpp"
 #include "keeper/coordinator/files/delivery.hpp"
 #include "keeper/coordinator/files/found_result.hpp"
 #include "keeper/coordinator/files/kept_files.hpp"
 #include "keeper/coordinator/files/part_mover.hpp"
 #include "keeper/coordinator/mail/mailbox.hpp"
-#include "keeper/rules/cuts.hpp"
 #include "keeper/rules/history.hpp"
 
 namespace troth::keeper {
@@ -49,7 +48,7 @@ class Job {
   [[nodiscard]] bool takes_mail() const { return !has_ended(record_.state) && !found_; }
   // Whether nodes of that build and arithmetic are the ones whose work counts.
   [[nodiscard]] bool has_identity(const std::string& identity) const {
-    return identity == (current_ ? current_->identity : record_.identity);
+    return identity == (current_ ? current_->identity() : record_.identity);
   }
 
   // `usual` is as for Placement::ask().
@@ -60,7 +59,7 @@ class Job {
   void note_turn();
   void set_waiting(std::string reason) { waiting_ = std::move(reason); }
   // What the machines that are leaving ask of its attempt, from now on.
-  void set_departure(std::optional<Demand> demand) { current_->departure = std::move(demand); }
+  void set_departure(std::optional<Demand> demand) { current_->demands().departure = std::move(demand); }
   // Returns "", or why it cannot be.
   [[nodiscard]] std::string set_held(bool held);
   [[nodiscard]] bool is_held() const { return record_.held; }
@@ -70,7 +69,7 @@ class Job {
   [[nodiscard]] const Job* awaited_source() const;
   [[nodiscard]] bool has_unended_source() const;
   // Null between attempts.
-  [[nodiscard]] const Order* attempt() const { return current_ ? &current_->run.order() : nullptr; }
+  [[nodiscard]] const Order* attempt() const { return current_ ? &current_->order() : nullptr; }
   // Whether it could go on without the machines that are retiring, and keep its work.
   [[nodiscard]] bool can_move() const;
   // It cannot go on with the machines that are up, whatever other jobs do.
@@ -140,14 +139,10 @@ class Job {
   void begin_attempt(Placement::Choice choice);
   [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
   [[nodiscard]] bool may_begin(const Fleet& fleet);
-  // The fewest machines that would repay a restart.
   [[nodiscard]] std::size_t least_worth_growing_to() const;
   void bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const;
   [[nodiscard]] std::optional<Demand> demand() const;
   void note_setback();
-  // These return whether the attempt is to stop.
-  bool gives_way();
-  bool follow(Cuts::Outcome outcome, const std::optional<Demand>& asked);
   void order_attempt();
   bool awaits_parts();
   void shelter_checkpoint();
@@ -181,7 +176,6 @@ class Job {
   void enter_in_history(const Order& order);
   // These are in job_group_figures.cpp.
   void note_groups(GroupTally latest);
-  void note_saved_groups();  // by the cut that is being committed
   // Whether groups may have done work that the trunk's checkpoint lacks.
   [[nodiscard]] bool has_unsaved_groups() const;
   [[nodiscard]] std::uint64_t count_tasks() const;  // that are finished and kept
@@ -191,61 +185,23 @@ class Job {
   void bench(const Names& machines);
   [[nodiscard]] bool awaits_earlier_nodes();
   void lay_out();
-  void examine_straggler(const std::string& machine, bool Share::*step);
   [[nodiscard]] bool spares_checkpoint();
   bool awaits_checkpoint();
   bool check_identities();
   void settle_checkpoint();
   void finish();
-  void note_running();
   void note_spent(const Tally& tally);
   void note_casualties();
-  struct Ending {
-    enum class Kind { fault, gives_way, fails_job };
-
-    std::string reason;
-    Kind kind = Kind::fault;
-  };
-  // These three only decide, so the attempt stays for their callers. The first decision stands.
-  void stop(std::string reason, Ending::Kind kind = Ending::Kind::fault);
-  void give_way(std::string reason) { stop(std::move(reason), Ending::Kind::gives_way); }
-  void fail(std::string error) { stop(std::move(error), Ending::Kind::fails_job); }
+  using Ending = CurrentAttempt::Ending;
+  // These three only decide; see CurrentAttempt::stop().
+  void stop(std::string reason) { current_->stop(std::move(reason)); }
+  void give_way(std::string reason) { current_->stop(std::move(reason), Ending::Kind::gives_way); }
+  void fail(std::string error) { current_->stop(std::move(error), Ending::Kind::fails_job); }
   void close_attempt(const Ending& ending);
   void end(const std::string& state, const std::string& error);
   void publish(std::string_view prefix, Json value);
   [[nodiscard]] double seconds() const;
   [[nodiscard]] History history() { return History(record_.history); }
-
-  // The state of the current attempt.
-  struct Current {
-    Run run;
-    Instant began;
-    Signal signal;
-    JobProgress progress;
-    std::uint32_t domains = 0;  // 0 until it is laid out
-    std::string identity;       // "" until every machine has shown the same one
-    std::optional<Instant> running_since;
-    bool restores = false;
-    bool on_trial = false;        // it began from the root, and the job's checkpoint is further on
-    bool failed_to_save = false;  // since its last checkpoint
-    Instant examined_at;
-    Instant committed_at;
-    double restored_seconds = 0;
-    std::set<std::string> audited;  // the machines that have checked their files since the result was made
-    Json figures;
-    Tally tally;
-    bool was_given_parts = false;
-    std::string moving_problem;
-    std::optional<Demand> departure;
-    std::optional<Demand> reallotment;
-    std::string short_because;       // "" unless it has, with its crew, fewer machines than its least
-    bool groups_lost_work = false;   // in giving way
-    double crew_silent_at = 0;       // of the first machine whose loss the dispatcher has yet to report
-    std::uint64_t groups_given = 0;  // at least, by its last commit
-    unsigned pauses_ended = 0;
-    Cuts cuts{began};
-    std::optional<Ending> ending;
-  };
 
   Leadership& leadership_;
   JobRecord record_;
@@ -261,16 +217,16 @@ class Job {
   Instant submitted_at_;
   Lifetime lifetime_;
   std::unique_ptr<BlobReplicator> inputs_;
-  std::unique_ptr<KeptFiles> result_;      // its head and segments
-  std::unique_ptr<Delivery> delivery_;     // of that
-  std::unique_ptr<Mailbox> mailbox_;       // null until it is used
-  std::unique_ptr<FoundResult> found_;     // if `result_` is one that the catalog had lost
-  std::unique_ptr<Current> current_;       // apart, so that an ended job keeps no room for it
-  std::unique_ptr<PartMover> mover_;       // for the attempt, or else for shelter_checkpoint()
-  std::uint64_t sheltered_version_ = 0;    // of the roster
-  Instant shelters_at_;                    // at the soonest
-  Instant latest_began_ = Instant::min();  // or the least, if an earlier coordinator began it
-  Names latest_;                           // the machines of the latest attempt
+  std::unique_ptr<KeptFiles> result_;        // its head and segments
+  std::unique_ptr<Delivery> delivery_;       // of that
+  std::unique_ptr<Mailbox> mailbox_;         // null until it is used
+  std::unique_ptr<FoundResult> found_;       // if `result_` is one that the catalog had lost
+  std::unique_ptr<CurrentAttempt> current_;  // apart, so that an ended job keeps no room for it
+  std::unique_ptr<PartMover> mover_;         // for the attempt, or else for shelter_checkpoint()
+  std::uint64_t sheltered_version_ = 0;      // of the roster
+  Instant shelters_at_;                      // at the soonest
+  Instant latest_began_ = Instant::min();    // or the least, if an earlier coordinator began it
+  Names latest_;                             // the machines of the latest attempt
   std::set<std::string> earlier_;  // those of earlier attempts, until their nodes are known to have stopped
   Names checkpointed_on_;          // the machines that may have parts of the latest checkpoint
   Shelter shelter_;

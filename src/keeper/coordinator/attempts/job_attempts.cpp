@@ -8,7 +8,6 @@
 #include <sstream>
 
 #include "keeper/coordinator/attempts/job.hpp"
-#include "keeper/node/packed_layout.hpp"
 #include "launch/resuming.hpp"
 
 namespace troth::keeper {
@@ -20,7 +19,6 @@ namespace {
 constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
-constexpr Duration straggler_patience = 3s;
 
 // An identity is words with spaces between, in quotes.
 std::string words_only_in(const std::string& identity, const std::string& other) {
@@ -47,7 +45,7 @@ std::string code_that_differs(const std::string& identity, const std::string& ot
 // One that the job has been using all the same is not at fault.
 void Job::bench(const Names& machines) {
   for (const std::string& name : machines) {
-    if (std::ranges::count(current_->run.working(), name) > 0) continue;
+    if (std::ranges::count(current_->working(), name) > 0) continue;
     log_line(
         fmt::format("{} sits out, since job {} fails there and runs elsewhere", name, record_.submission.id));
     leadership_.roster.sit_out(name, RestartPolicy::least_bench);
@@ -108,45 +106,40 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.narrowings = record_.narrowings;
   order.token = security::random_hex(8);
   record_.state = "running";
-  current_ = std::make_unique<Current>(Current{Run(leadership_.roster, order),
-                                               now(),
-                                               {.attempt = order.attempt, .committed = order.restore},
-                                               JobProgress(record_.checkpoint_effort)});
-  current_->on_trial = choice.from_root;
-  record_.cores = current_->run.cores(own_machines());
+  current_ =
+      std::make_unique<CurrentAttempt>(leadership_, order, record_.checkpoint_effort, choice.from_root);
+  record_.cores = current_->run().cores(own_machines());
   waiting_ = "starting an attempt";
   log_line(
       fmt::format("job {}: attempt {} on {} machines", record_.submission.id, order.attempt, order.working));
   save([this, attempt = order.attempt] {
-    if (current_ && current_->run.order().attempt == attempt) order_attempt();
+    if (current_ && current_->order().attempt == attempt) order_attempt();
   });
 }
 
 void Job::drive() {
-  const Run& run = current_->run;
-  if (record_.identity.empty() && !current_->identity.empty() && count_letters(true) > 0) {
-    record_.identity = current_->identity;  // later attempts must round as its emitted files did
+  const Run& run = current_->run();
+  if (record_.identity.empty() && !current_->identity().empty() && count_letters(true) > 0) {
+    record_.identity = current_->identity();  // later attempts must round as its emitted files did
     save();
   }
-  if (handle_trouble() || gives_way() || awaits_parts()) return;
-  if (current_->domains == 0) return lay_out();
-  if (current_->identity.empty() && !check_identities()) return;
-  note_running();
-  if (now() > current_->began + straggler_patience) leadership_.roster.check_in_turn(run.order().machines);
+  if (handle_trouble() || current_->gives_way(demand(), crew_.is_vacating()) || awaits_parts()) return;
+  if (!current_->is_laid_out()) return lay_out();
+  if (current_->identity().empty() && !check_identities()) return;
+  if (const auto restored = current_->note_running()) history().note_running(*restored, unix_seconds());
+  current_->check_links();
   const std::string suspect = leadership_.roster.suspect_among(run.order().machines);
   waiting_ = suspect.empty() ? "" : "checking whether " + suspect + " is alive";
-  if (current_->signal.paused) waiting_ = "saving its work, since " + demand().value_or(Demand()).reason;
+  if (current_->signal().paused) waiting_ = "saving its work, since " + demand().value_or(Demand()).reason;
 
   const Share& root = *run.share_of(0);
   if (root.result.hash.empty()) {
-    const std::string stuck = restarts_.judge_stillness(current_->tally.stillness, now());
+    const std::string stuck = restarts_.judge_stillness(current_->tally().stillness, now());
     return stuck.empty() ? settle_checkpoint() : stop(stuck);
   }
-  current_->signal.finishing = true;
-  current_->figures = root.figures;
   note_groups(root.figures.value("groups", GroupTally()));
   record_.groups.out = record_.groups.tasks = 0;
-  publish(signal_prefix, current_->signal);
+  current_->begin_finishing();
   std::vector<Blob> segments;
   segments.reserve(root.segments.size());
   for (const auto& [segment, writer] : root.segments) segments.push_back(segment);
@@ -157,10 +150,9 @@ void Job::drive() {
 }
 
 bool Job::handle_trouble() {
-  const Run& run = current_->run;
+  const Run& run = current_->run();
   // A result that has been computed stands, whatever has happened to the other nodes since.
-  const Share* root = run.share_of(0);
-  if (root != nullptr && !root->result.hash.empty() && !current_->identity.empty()) return false;
+  if (current_->has_result() && !current_->identity().empty()) return false;
 
   std::vector<Finding> findings = run.findings();
   const std::string lost = run.lost_machine();
@@ -171,30 +163,19 @@ bool Job::handle_trouble() {
 
 void Job::handle(std::vector<Finding> findings, const std::string& lost) {
   using Step = RestartPolicy::Step;
-  const Run& run = current_->run;
   Roster& roster = leadership_.roster;
-  const RestartPolicy::Decision decision =
-      restarts_.decide({.now = now(),
-                        .fleet = roster.fleet(),
-                        .working = run.working(),
-                        .findings = std::move(findings),
-                        .lost = lost,
-                        .unaudited = run.first_without(&Share::audited, run.order().working),
-                        .has_suspect = !roster.suspect_among(run.order().machines).empty(),
-                        .some_started = run.count_with(&Share::started) > 0,
-                        .all_started = !current_->identity.empty(),
-                        .restored = current_->restores,
-                        .is_narrow_trunk = crew_.wants_narrow_trunk(),
-                        .was_given_parts = current_->was_given_parts});
+  RestartPolicy::Facts facts = current_->facts(std::move(findings), lost);
+  facts.is_narrow_trunk = crew_.wants_narrow_trunk();
+  const RestartPolicy::Decision decision = restarts_.decide(facts);
   not_before_ = now() + decision.delay;
-  if (decision.doubts_inputs) inputs_->doubt(run.working());
+  if (decision.doubts_inputs) inputs_->doubt(facts.working);
   roster.sit_out(decision.sits_out, decision.bench);
   for (const std::string& name : decision.examined) roster.examine(name);
   switch (decision.step) {
     case Step::wait:
       return;
     case Step::audit:
-      if (!std::exchange(current_->signal.failing, true)) publish(signal_prefix, current_->signal);
+      current_->ask_for_audits();
       return set_waiting(decision.reason);
     case Step::fail:
       return fail(decision.reason);
@@ -202,7 +183,7 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       return ungroup(decision.reason);
     case Step::restart_on_more:
       if (record_.checkpoint.attempt != record_.attempts)
-        current_->domains = 0;  // keep the checkpoint's order
+        current_->disown_layout();  // keep the checkpoint's order
       break;
     case Step::restart_wide:
       crew_.widen_trunk();
@@ -229,48 +210,28 @@ bool Job::awaits_earlier_nodes() {
     if (entry == nullptr || entry->state == "down") return true;
     const auto share = entry->report.shares.find(record_.submission.id);
     if (share == entry->report.shares.end()) return entry->state == "up";
-    if (!current_->run.order().is_trunk && !share->second.group_pids.empty()) return false;
-    return share->second.pids.empty() || share->second.token == current_->run.order().token;
+    if (!current_->order().is_trunk && !share->second.group_pids.empty()) return false;
+    return share->second.pids.empty() || share->second.token == current_->order().token;
   });
   if (!earlier_.empty()) waiting_ = "waiting for its earlier nodes on " + *earlier_.begin() + " to stop";
   return !earlier_.empty();
 }
 
 void Job::lay_out() {
-  const Run& run = current_->run;
-  if (const std::string late = run.first_without(&Share::prepared, run.order().machines.size());
-      !late.empty()) {
-    examine_straggler(late, &Share::prepared);
-    return set_waiting(record_.submission.shared_inputs.empty()
-                           ? "sending the program and inputs to " + late
-                           : late + " is fetching the program, or opening the shared inputs");
-  }
+  const Run& run = current_->run();
+  if (std::string awaited = current_->await_prepared(); !awaited.empty())
+    return set_waiting(std::move(awaited));
   if (awaits_earlier_nodes()) return;
   Layout layout = run.lay_out(security::random_hex(32));
-  if (current_->on_trial) {
+  if (current_->is_on_trial()) {
     layout.restore.clear();
     layout.spreads.clear();
   } else if (layout.restore.empty() && run.order().restore.attempt > 0 && awaits_checkpoint()) {
     return;
   }
-  current_->restores = !layout.restore.empty();
-  if (current_->restores) {
-    current_->restored_seconds = record_.checkpoint_seconds;
-    history().note_origin(record_.checkpoints, record_.checkpoint_at);
-  } else {
-    history().note_origin(0, 0);
-  }
-  current_->domains = static_cast<std::uint32_t>(layout.domains.size());
-  publish(layout_prefix, pack_layout(layout));
-}
-
-// A link that loses most packets, or is very thin, still carries heartbeats.
-void Job::examine_straggler(const std::string& machine, bool Share::*step) {
-  const Run& run = current_->run;
-  const Duration patience = straggler_patience + 10 * leadership_.tree.allowance();
-  if (now() < std::max(current_->began, current_->examined_at) + patience) return;
-  current_->examined_at = now();
-  if (2 * run.count_with(step) >= run.order().working) leadership_.roster.examine(machine);
+  layout.restore.empty() ? history().note_origin(0, 0)
+                         : history().note_origin(record_.checkpoints, record_.checkpoint_at);
+  current_->lay_out(layout, record_.checkpoint_seconds);
 }
 
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
@@ -288,8 +249,8 @@ bool Job::awaits_checkpoint() {
                std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
   }
   // From now on, order_attempt() asks every machine.
-  const std::string& problem = current_->moving_problem;
-  if (++searches_ == 1 && current_->run.order().working < up) {
+  const std::string& problem = current_->moving_problem();
+  if (++searches_ == 1 && current_->order().working < up) {
     stop("a machine that was left out may have the rest of the checkpoint");
   } else if (!problem.empty() && crew_.wants_narrow_trunk() && record_.checkpoint_working > 1) {
     crew_.try_wide_trunk();
@@ -309,20 +270,13 @@ bool Job::awaits_checkpoint() {
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
                          record_.submission.id));
   }
-  return current_->ending.has_value();
+  return current_->ending().has_value();
 }
 
 bool Job::check_identities() {
-  const Run& run = current_->run;
-  if (const std::string late = run.first_without(&Share::started, run.order().working); !late.empty()) {
-    waiting_ = "starting the nodes of " + late;
-    if (now() < current_->began + straggler_patience) return false;
-    if (run.count_with(&Share::started) == 0) {
-      waiting_ = "the program has not yet called troth::run on any machine";
-      return false;
-    }
-    examine_straggler(late, &Share::started);
-    if (!std::exchange(current_->signal.started_somewhere, true)) publish(signal_prefix, current_->signal);
+  const Run& run = current_->run();
+  if (std::string awaited = current_->await_started(); !awaited.empty()) {
+    waiting_ = std::move(awaited);
     return false;
   }
   const Names identities = run.identities();
@@ -353,102 +307,67 @@ bool Job::check_identities() {
       stop("the job starts from its root, since " + stranger);
     } else {
       refusal_ = stranger;
-      current_->domains = 0;  // keep the checkpoint's order
+      current_->disown_layout();  // keep the checkpoint's order
       stop(stranger);
     }
     return false;
   }
-  if (current_->restores) root_at_.reset();
-  current_->identity = identity;
+  if (current_->restores()) root_at_.reset();
   if (record_.start_seconds < 0) {
     record_.start_seconds = seconds();
     save();  // the next coordinator must know that the program can start
   }
   bench(placement_.faults().note_start());
-  current_->signal.started = true;
-  publish(signal_prefix, current_->signal);
+  current_->note_started(identity);
   return true;
 }
 
 // The job may yet run out of memory, or get its machines back, so its checkpoint stays until it is overtaken.
 bool Job::spares_checkpoint() {
-  if (!current_->on_trial) return false;
-  if (current_->tally.tasks >= record_.checkpoint_effort.tasks) {
-    current_->on_trial = false;
+  if (!current_->is_on_trial()) return false;
+  if (current_->tally().tasks >= record_.checkpoint_effort.tasks) {
+    current_->end_trial();
     placement_.note_fits();
     return false;
   }
   if (placement_.has_enough(leadership_.roster.fleet())) {
     give_way(stopped_to_grow);
   } else {
-    current_->cuts.abandon(current_->tally.epoch, current_->signal);
-    publish(signal_prefix, current_->signal);
+    current_->abandon_cut(current_->tally().epoch);
   }
   return true;
 }
 
 void Job::settle_checkpoint() {
-  const Tally& tally = current_->tally;
-  Cuts& cuts = current_->cuts;
   // No task is undone twice, in case the job fills the disk itself.
-  if (cuts.should_regain_histories(tally, now()) && !current_->on_trial &&
-      record_.checkpoint_effort.tasks >= record_.undone_tasks) {
-    record_.undone_tasks = current_->progress.total().tasks + 1;
+  if (current_->should_regain_histories() && record_.checkpoint_effort.tasks >= record_.undone_tasks) {
+    record_.undone_tasks = current_->progress().total().tasks + 1;
     return stop("a disk has room again for histories that it refused, so the job goes back to save them");
   }
-  const Order& order = current_->run.order();
-  if (cuts.has_failed(tally)) {
-    // Only at the first failure does a new attempt lose little.
-    if (!std::exchange(current_->failed_to_save, true) && tally.uncopied_epoch == tally.failed_epoch &&
-        order.machines.size() > order.working &&
+  const Order& order = current_->order();
+  if (current_->has_failed_cut()) {
+    if (current_->note_failed_cut() &&
         placement_.replace_spare(order.machines.front(), order.machines.back(), leadership_.roster.fleet()) &&
         !changes_spare())
       return stop(order.machines.back() + " takes no copy of a checkpoint");
-    cuts.abandon(tally.failed_epoch, current_->signal);
-    publish(signal_prefix, current_->signal);
+    current_->abandon_cut(current_->tally().failed_epoch);
   }
-  if (!cuts.is_safe(tally, order.working)) return;
-  if (!current_->signal.paused && now() < current_->committed_at + leadership_.commit_gap) return;
-  if (spares_checkpoint()) return;
-  record_.checkpoint = {order.attempt, tally.epoch, current_->domains, order.token};
+  if (!current_->has_cut_to_commit() || spares_checkpoint()) return;
   record_holders(order.machines);
-  record_.checkpoint_working = order.working;
-  record_.checkpoint_seconds =
-      current_->restored_seconds + std::chrono::duration<double>(now() - current_->began).count();
-  record_.checkpoint_at = unix_seconds();
-  current_->committed_at = now();
-  record_.checkpoint_effort = current_->progress.total();
   root_at_.reset();
-  record_.identity = current_->identity;
-  if (cuts.commit(tally, now())) {
+  if (current_->commit(record_)) {
     restarts_.note_checkpoint();
     bench(placement_.faults().note_progress());
   }
   if (count_tasks() > record_.setback.tasks) record_.setback = {};
-  note_saved_groups();
   placement_.note_fit(order.machines);
-  current_->failed_to_save = false;
   crew_.note_commit();
-  ++record_.checkpoints;
 
   save([this, checkpoint = record_.checkpoint] {
-    if (!current_ || current_->signal.attempt != checkpoint.attempt) return;
-    checkpointed_on_ = current_->run.order().machines;
-    const std::optional<Demand> asked = demand();
-    if (follow(current_->cuts.give_way_at_commit(asked, checkpoint.epoch, current_->tally), asked)) return;
-    current_->signal.committed = checkpoint;
-    current_->signal.seconds_between_losses = seconds_between_losses(record_.history, unix_seconds());
-    publish(signal_prefix, current_->signal);
+    if (!current_ || current_->signal().attempt != checkpoint.attempt) return;
+    checkpointed_on_ = current_->order().machines;
+    current_->note_recorded(checkpoint, demand(), seconds_between_losses(record_.history, unix_seconds()));
   });
-}
-
-// Requires: every machine has started its nodes.
-void Job::note_running() {
-  const std::int64_t restored = current_->restores ? current_->run.share_of(0)->restored_tasks : 0;
-  if (restored < 0) return;
-  if (!current_->running_since) current_->running_since = now();
-  history().note_running(static_cast<std::uint64_t>(restored), unix_seconds());
-  current_->progress.note_restored(static_cast<std::uint64_t>(restored));
 }
 
 void Job::note_casualties() {
@@ -462,10 +381,6 @@ void Job::note_casualties() {
   history().note_casualties(std::move(casualties));
 }
 
-void Job::stop(std::string reason, Ending::Kind kind) {
-  if (!current_->ending) current_->ending = {std::move(reason), kind};
-}
-
 void Job::close_attempt(const Ending& ending) {
   const std::string& reason = ending.reason;
   history().end(reason, unix_seconds());
@@ -473,11 +388,11 @@ void Job::close_attempt(const Ending& ending) {
   if (!reason.empty())
     log_line(fmt::format("job {}: attempt {} stops: {}", record_.submission.id, record_.attempts, reason));
   last_failure_ = waiting_ = reason;
-  note_spent(current_->tally);
+  note_spent(current_->tally());
   // The order that matters is the one in which the checkpoint was made.
-  if ((current_->domains > 0 && !current_->on_trial) || !placement_.has_preference())
-    placement_.prefer(current_->run.order().machines, current_->run.order().working);
-  if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->run.order().token);
+  if ((current_->is_laid_out() && !current_->is_on_trial()) || !placement_.has_preference())
+    placement_.prefer(current_->order().machines, current_->order().working);
+  if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->order().token);
   current_.reset();
   result_.reset();
   delivery_.reset();

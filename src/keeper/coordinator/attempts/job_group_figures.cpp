@@ -21,18 +21,10 @@ void Job::note_groups(GroupTally latest) {
   latest.keep_events_of(record_.groups);
   const GroupTally before = std::exchange(record_.groups, latest);
   if (!current_) return;
-  if (latest.cut_short > before.cut_short && current_->running_since) note_unsaved_groups();
+  if (latest.cut_short > before.cut_short && current_->is_running()) note_unsaved_groups();
   history().note_group_tasks(record_.attempts - record_.narrowings > 1 ? latest.tasks : 0);
-  const double silent_at = latest.restarts > before.restarts ? std::exchange(current_->crew_silent_at, 0) : 0;
+  const double silent_at = latest.restarts > before.restarts ? current_->take_silent_crew() : 0;
   history().note_group_losses(before, latest, count_tasks(), silent_at, unix_seconds());
-}
-
-// A cut begins after the last was committed, but perhaps before later results come. A paused trunk gets none.
-void Job::note_saved_groups() {
-  const std::uint64_t before = current_->groups_given;
-  if (current_->tally.groups.are_all_given) current_->groups_given = record_.groups.done;
-  const bool has_all = current_->cuts.is_final(current_->tally, current_->signal);
-  record_.groups_saved = std::max(record_.groups_saved, has_all ? current_->groups_given : before);
 }
 
 bool Job::has_unsaved_groups() const {
@@ -42,7 +34,7 @@ bool Job::has_unsaved_groups() const {
 }
 
 std::uint64_t Job::count_tasks() const {
-  return (current_ ? current_->progress.total() : record_.checkpoint_effort).tasks + record_.groups.tasks;
+  return (current_ ? current_->progress().total() : record_.checkpoint_effort).tasks + record_.groups.tasks;
 }
 
 Json Job::group_figures() const {
@@ -51,14 +43,14 @@ Json Job::group_figures() const {
     return nullptr;
   return {{"done", all.done},
           {"left", all.out},
-          {"running", current_ ? std::min(all.running, current_->tally.groups.running) : 0},
+          {"running", current_ ? std::min(all.running, current_->tally().groups.running) : 0},
           {"moved", all.moved},
           {"restarts", all.restarts},
           {"checkpoints", all.checkpoints},
           {"cut_short", all.cut_short},
           {"handed_back", all.handed_back},
           {"given_up", record_.ungrouped},
-          {"trunk_machines", current_ ? current_->run.order().working : 0}};
+          {"trunk_machines", current_ ? current_->order().working : 0}};
 }
 
 // Groups run through the trunk's attempts, and on other machines, so the last attempt says nothing by itself.

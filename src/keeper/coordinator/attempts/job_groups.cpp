@@ -30,10 +30,10 @@ std::optional<Leave> Job::leave_of_all() const {
   // Another job may be waiting for the trunk, which goes last.
   const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
   if (record_.held)
-    return current_ && !reclaimed_.empty() && std::ranges::any_of(current_->run.working(), is_reclaimed)
+    return current_ && !reclaimed_.empty() && std::ranges::any_of(current_->working(), is_reclaimed)
                ? Leave::yield
                : Leave::hold;
-  if (current_ ? !current_->short_because.empty() : placement_.is_aside()) return Leave::yield;
+  if (current_ ? !current_->demands().short_because.empty() : placement_.is_aside()) return Leave::yield;
   return std::nullopt;
 }
 
@@ -65,24 +65,24 @@ JobCrew::Look Job::crew_look() const {
 
 Names Job::own_machines() const {
   std::set<std::string, NaturalOrder> all;
-  for (const Names& some : {current_ ? current_->run.working() : Names(), crew_.machines()})
+  for (const Names& some : {current_ ? current_->working() : Names(), crew_.machines()})
     all.insert(some.begin(), some.end());
   return {all.begin(), all.end()};
 }
 
 void Job::watch_trunk() {
-  if (current_->signal.finishing) return;
-  if (!crew_.exists() && current_->tally.groups.out > 0 && current_->run.order().is_trunk) {
-    crew_.replace(current_->run.working(), crew_look());
+  if (current_->signal().finishing) return;
+  if (!crew_.exists() && current_->tally().groups.out > 0 && current_->order().is_trunk) {
+    crew_.replace(current_->working(), crew_look());
     crew_version_ = 0;
     review_crew();
   }
-  const Order& order = current_->run.order();
+  const Order& order = current_->order();
   const Roster::Entry* const root = leadership_.roster.find(order.machines.front());
-  if (!current_->running_since || current_->signal.paused || root == nullptr) return;
+  if (!current_->is_running() || current_->signal().paused || root == nullptr) return;
   // What it has told its user is not worth doing again, however cheap.
-  const double work_seconds = count_letters(true) > 0 ? HUGE_VAL : current_->progress.total().work_seconds;
-  if (crew_.watch_trunk({order.working, root->report.member.memory_bytes, work_seconds}, current_->tally,
+  const double work_seconds = count_letters(true) > 0 ? HUGE_VAL : current_->progress().total().work_seconds;
+  if (crew_.watch_trunk({order.working, root->report.member.memory_bytes, work_seconds}, current_->tally(),
                         now())) {
     record_.checkpoint = {};
     record_.checkpoint_seconds = 0;
@@ -116,7 +116,7 @@ void Job::review_crew() {
     for (const std::string& name : current_ ? crew_.machines() : Names()) {
       if (const Roster::Entry* const entry = roster.find(name);
           entry != nullptr && entry->state == "down" && has_group(*entry, record_.submission.id))
-        current_->crew_silent_at = entry->heard_before_that;
+        current_->note_silent_crew(entry->heard_before_that);
     }
     if (crew_.review(crew_look(), now())) note_unsaved_groups();
     if (!crew_.is_vacating(Leave::yield)) left_out_.clear();
@@ -126,7 +126,7 @@ void Job::review_crew() {
 
 void Job::note_unsaved_groups() {
   if (current_) {
-    current_->groups_lost_work = true;
+    current_->note_unsaved_groups();
   } else if (record_.held) {
     waiting_ = std::string("it is held") + unsaved_work;
   }
@@ -145,14 +145,14 @@ bool Job::crew_follows(const Grant& grant, const std::string& why) {
   reclaimed_.clear();
   if (grant.action == Grant::Action::give_way)
     reclaimed_.insert(grant.machines.begin(), grant.machines.end());
-  const Names trunk = current_->run.working();
+  const Names trunk = current_->working();
   // No grant names the trunk's own machines, which may have left the crew and now stay after all.
   Names joining = trunk;
   if (grant.action == Grant::Action::grow) {
     std::ranges::copy(grant.machines, std::back_inserter(joining));
   } else if (!leave_of_all() &&
              own_machines().size() < reclaimed_.size() + record_.submission.least_machines) {
-    current_->short_because = why;
+    current_->demands().short_because = why;
   }
   const JobCrew::Look look = crew_look();
   std::erase_if(joining, [&](const std::string& name) {
@@ -161,7 +161,7 @@ bool Job::crew_follows(const Grant& grant, const std::string& why) {
   crew_.add(joining, look);
   review_crew();
   const auto is_reclaimed = [this](const std::string& name) { return reclaimed_.contains(name); };
-  return current_->short_because.empty() && std::ranges::none_of(trunk, is_reclaimed);
+  return current_->demands().short_because.empty() && std::ranges::none_of(trunk, is_reclaimed);
 }
 
 void Job::seat_crew(Names machines) {
@@ -201,35 +201,35 @@ void Job::note_wasted_start() {
   // What many machines have saved is gathered only if there are groups to wait for.
   if (allows_groups() &&
       (crew_.exists() || record_.checkpoint.attempt == 0 || record_.checkpoint_working == 1))
-    crew_.note_loss(current_->run.order().working);
+    crew_.note_loss(current_->order().working);
 }
 
 bool Job::changes_spare() {
-  Run& run = current_->run;
-  if (!crew_.exists() || run.order().working != 1 || run.has_lost(0) || current_->identity.empty())
+  const Run& run = current_->run();
+  if (!crew_.exists() || run.order().working != 1 || run.has_lost(0) || current_->identity().empty())
     return false;
   const Names machines = placement_.choose(leadership_.roster.fleet(), run.working()).machines;
   if (machines.size() != 2) return false;
   log_line(fmt::format("job {}: {} takes its copies in place of {}", record_.submission.id, machines.back(),
                        run.order().machines.back()));
-  run.replace_spare(leadership_.roster.find(machines.back())->report.member);
+  current_->replace_spare(leadership_.roster.find(machines.back())->report.member);
   latest_ = machines;
   publish(order_prefix, run.order());
   return true;
 }
 
 std::optional<Demand> Job::demand_of_crew() const {
-  const bool is_narrow = current_->run.order().working == 1;
+  const bool is_narrow = current_->order().working == 1;
   if (crew_.count_staying() < 2 || (is_narrow && crew_.wants_narrow_trunk())) return std::nullopt;
   if (!is_narrow && !crew_.wants_narrow_trunk()) {
-    const Tally& tally = current_->tally;
+    const Tally& tally = current_->tally();
     const bool has_use = tally.groups.out == 0 || tally.ready > tally.groups.ready;
     if (has_use && crew_.count_staying() >= least_worth_growing_to()) return demand_to_grow();
     return std::nullopt;
   }
   // Groups run beside a wide trunk too, so no long task starts again for them.
-  if (!is_narrow &&
-      current_->tally.longest_task_seconds >= (current_->signal.paused ? most_seconds_paused_for_task : 1))
+  if (!is_narrow && current_->tally().longest_task_seconds >=
+                        (current_->signal().paused ? most_seconds_paused_for_task : 1))
     return std::nullopt;
   return Demand{
       .reason = is_narrow ? "it has work for all its machines, besides its groups" : stopped_to_narrow,

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <random>
 
-#include "base/seconds.hpp"
 #include "keeper/coordinator/attempts/job.hpp"
 
 namespace troth::keeper {
@@ -18,7 +17,6 @@ constexpr std::uint32_t max_attempts = 65535;
 constexpr std::size_t most_recorded_machines = 256;  // of a job that takes all
 constexpr unsigned most_pauses_ended = 3;            // for results, while more may come
 constexpr Duration shelter_retry = 2s;
-constexpr double most_seconds_between_frequent_losses = 60;
 
 std::string describe_obstacles(const Grant& grant, const Bid& bid) {
   if (grant.jobs.empty()) return "";
@@ -63,12 +61,12 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
           .since = record_.attempts > 0 ? waits_since_ : Instant::min()};
   if (current_) {
     bid.stance = Bid::Stance::runs;
-    bid.since = current_->began;
-    if (current_->audited.size() < current_->run.order().working) bid.machines = current_->run.working();
+    bid.since = current_->began();
+    if (!current_->is_audited()) bid.machines = current_->working();
     // The trunk's come first, since the last are the first to be taken.
     if (const Names all = crew_.exists() && !bid.machines.empty() ? own_machines() : Names(); !all.empty())
       bid.machines = choose_machines(bid.machines, all, all.size());
-    bid.gives_way = bid.gives_way && !current_->signal.finishing;
+    bid.gives_way = bid.gives_way && !current_->signal().finishing;
     if (bid.gives_way && !leave_of_all()) bid_for_growth(bid, fleet, usual);
     return bid;
   }
@@ -89,32 +87,21 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
 }
 
 std::size_t Job::least_worth_growing_to() const {
-  if (!current_->running_since || current_->on_trial || current_->failed_to_save) return SIZE_MAX;
-  Growth growth{.machines = current_->run.order().working,
-                .restart = *current_->running_since - current_->began,
-                .running = now() - *current_->running_since};
-  // A final cut saves a running task as not yet begun.
-  growth.restart += to_duration(current_->tally.longest_task_seconds);
-  growth.in_all = growth.running + to_duration(current_->restored_seconds);
-  if (const auto left = current_->progress.seconds_left(now())) growth.left = to_duration(*left);
-  if (const double seconds = seconds_between_losses(record_.history, unix_seconds());
-      seconds > 0 && seconds < most_seconds_between_frequent_losses)
-    growth.between_losses = to_duration(seconds);
-  // Once it is paused, most of the price has been paid.
-  return current_->signal.paused ? growth.machines + 1 : least_to_grow_to(growth).value_or(SIZE_MAX);
+  return current_->least_worth_growing_to(seconds_between_losses(record_.history, unix_seconds()));
 }
 
 void Job::bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const {
   bid.most = std::min<std::size_t>(fleet.size(),
                                    record_.submission.machines == 0 ? SIZE_MAX : record_.submission.machines);
   // A crew grows without a restart, so any one machine is worth having.
-  const bool is_for_groups = crew_.exists() && (crew_.wants_narrow_trunk() || current_->tally.groups.out > 0);
+  const bool is_for_groups =
+      crew_.exists() && (crew_.wants_narrow_trunk() || current_->tally().groups.out > 0);
   bid.least = std::max(bid.machines.size() + 1, is_for_groups ? 0 : least_worth_growing_to());
   if (bid.least <= bid.most) bid.acceptable = placement_.accepted_of(fleet, usual);
 }
 
 void Job::note_setback() {
-  const Tally& tally = current_->tally;
+  const Tally& tally = current_->tally();
   const double seconds = std::max(tally.longest_task_seconds, tally.groups.longest_task_seconds);
   if (seconds < 1) return;
   Setback& setback = record_.setback;
@@ -125,18 +112,19 @@ void Job::note_setback() {
 void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
   waits_for_.clear();
   if (current_) {
-    const bool was_asked = std::exchange(current_->reallotment, std::nullopt).has_value();
+    const bool was_asked = std::exchange(current_->demands().reallotment, std::nullopt).has_value();
     const bool yields = grant.action == Grant::Action::give_way;
     const std::string why = yields ? "it gives way to job " + grant.jobs.front()
                                    : "it has fewer machines than its --machines asks for";
     if (crew_.exists() && crew_follows(grant, why)) return;
     if (yields) note_setback();
-    if (yields || !current_->short_because.empty()) {
-      current_->reallotment = demand_for(Leave::yield, yields ? why : current_->short_because);
+    if (yields || !current_->demands().short_because.empty()) {
+      current_->demands().reallotment =
+          demand_for(Leave::yield, yields ? why : current_->demands().short_because);
     } else if (grant.action == Grant::Action::grow) {
-      current_->reallotment = demand_to_grow();
+      current_->demands().reallotment = demand_to_grow();
     }
-    if (current_->reallotment && !was_asked) leadership_.wake();
+    if (current_->demands().reallotment && !was_asked) leadership_.wake();
   } else if (bid.stance == Bid::Stance::runs) {
     reclaimed_ = {grant.machines.begin(), grant.machines.end()};
   } else if (grant.action == Grant::Action::start) {
@@ -172,28 +160,27 @@ std::string Job::set_held(bool held) {
 }
 
 std::optional<Demand> Job::demand() const {
-  const Share* const root = current_->run.share_of(0);
-  if (current_->signal.finishing || (root != nullptr && !root->result.hash.empty())) return std::nullopt;
+  if (current_->signal().finishing || current_->has_result()) return std::nullopt;
   // Its groups go first, so that it has the results of those that end meanwhile.
-  std::optional<Demand> departure = current_->departure;
+  std::optional<Demand> departure = current_->demands().departure;
   if (departure && crew_.is_vacating()) departure->delay = departure->patience.value_or(0s) / 2;
   if (crew_.is_vacating(Leave::hold)) return departure;
   // A result that came during a pause would not outlast its machine and the root's, so that pause ends first.
-  const bool may_lose = leave_of_all() || (departure && current_->pauses_ended < most_pauses_ended);
-  if (current_->tally.groups.withheld > 0 && may_lose && !(departure && departure->forced))
+  const bool may_lose = leave_of_all() || (departure && current_->pauses_ended() < most_pauses_ended);
+  if (current_->tally().groups.withheld > 0 && may_lose && !(departure && departure->forced))
     return std::nullopt;
   const auto hold = record_.held ? std::optional(demand_for(Leave::hold, "it is held")) : std::nullopt;
-  for (const std::optional<Demand>& each : {departure, current_->reallotment, hold}) {
+  for (const std::optional<Demand>& each : {departure, current_->demands().reallotment, hold}) {
     if (each && each->forced) return each;
   }
-  for (const std::optional<Demand>& each : {departure, current_->reallotment, demand_of_crew()}) {
+  for (const std::optional<Demand>& each : {departure, current_->demands().reallotment, demand_of_crew()}) {
     if (each) return each;
   }
   // It began while no other machine could take its copies.
-  const Names& machines = current_->run.order().machines;
+  const Names& machines = current_->order().machines;
   const auto is_another = [&](const std::string& name) { return name != machines.front(); };
-  if (machines.size() > 1 || !record_.submission.checkpoints || !current_->running_since ||
-      current_->on_trial || std::ranges::none_of(leadership_.roster.up(false), is_another))
+  if (machines.size() > 1 || !record_.submission.checkpoints || !current_->is_running() ||
+      current_->is_on_trial() || std::ranges::none_of(leadership_.roster.up(false), is_another))
     return std::nullopt;
   // If that machine is to work too, one restart does for both.
   return Demand{.reason = "another machine can now take copies of its checkpoints",
@@ -201,31 +188,6 @@ std::optional<Demand> Job::demand() const {
                 .patience = FinalCut::longest_patience / 3,
                 .forced = false,
                 .awaits_tasks = true};
-}
-
-bool Job::gives_way() {
-  const std::optional<Demand> asked = demand();
-  const Share* const root = current_->run.share_of(0);
-  // A program that cannot pause may not say when it has been restored either.
-  const bool pauses = root == nullptr || root->pauses;
-  const FinalCut::Facts facts{
-      .now = now(),
-      .has_worked = (current_->running_since || (!pauses && root->started)) && !current_->on_trial,
-      .saves = record_.submission.checkpoints,
-      .pauses = pauses};
-  const bool was_paused = current_->signal.paused;
-  if (follow(current_->cuts.give_way(asked, facts, current_->signal), asked)) return true;
-  if (current_->signal.paused != was_paused) publish(signal_prefix, current_->signal);
-  if (was_paused && !asked) ++current_->pauses_ended;
-  if (!asked && !crew_.is_vacating()) current_->groups_lost_work = false;
-  return false;
-}
-
-bool Job::follow(Cuts::Outcome outcome, const std::optional<Demand>& asked) {
-  if (!asked || outcome == Cuts::Outcome::goes_on) return false;
-  give_way(asked->reason +
-           (outcome == Cuts::Outcome::unsaved || current_->groups_lost_work ? unsaved_work : ""));
-  return true;
 }
 
 bool Job::can_move() const {
@@ -244,8 +206,8 @@ void Job::record_holders(const Names& machines) {
 
 // Other machines that may have parts of the checkpoint give them first.
 void Job::order_attempt() {
-  const Order& order = current_->run.order();
-  if (order.restore.attempt > 0 && !current_->on_trial && !mover_) {
+  const Order& order = current_->order();
+  if (order.restore.attempt > 0 && !current_->is_on_trial() && !mover_) {
     const std::set<std::string> known(checkpointed_on_.begin(), checkpointed_on_.end());
     std::ranges::copy_if(order.machines, std::back_inserter(checkpointed_on_),
                          [&](const std::string& name) { return !known.contains(name); });
@@ -258,22 +220,21 @@ void Job::order_attempt() {
     if (!others.empty() && !restarts_.doubts_every_copy()) {
       mover_ = std::make_unique<PartMover>(
           leadership_, idle_order(),
-          PartMover::Charge{others, current_->run.working(), 1, restarts_.spoilt_moves()});
+          PartMover::Charge{others, current_->working(), 1, restarts_.spoilt_moves()});
       return publish(order_prefix, mover_->order());
     }
   }
   mover_.reset();
   shelter_ = {};
   publish(order_prefix, order);
-  publish(signal_prefix, current_->signal);
+  current_->publish_signal();
 }
 
 bool Job::awaits_parts() {
   if (!mover_) return false;
   waiting_ = "bringing its checkpoint to its machines";
   if (!mover_->advance()) return true;
-  current_->was_given_parts = mover_->has_moved_any();
-  current_->moving_problem = mover_->problem();
+  current_->note_moved_parts(mover_->has_moved_any(), mover_->problem());
   order_attempt();
   return true;
 }

@@ -37,7 +37,7 @@ void Job::list_needs(Account& account) {
   const Roster& roster = leadership_.roster;
   account.enter({group, id, crew_.machines()});
   if (current_) {
-    if (const Names& machines = current_->run.order().machines; account.concerns(machines)) {
+    if (const Names& machines = current_->order().machines; account.concerns(machines)) {
       account.enter({Need::Kind::attempt, id, machines,
                      can_move() ? "runs there until it has saved its work" : "runs there until it ends"});
     }
