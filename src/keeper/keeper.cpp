@@ -20,7 +20,7 @@
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/recall.hpp"
 #include "keeper/notice.hpp"
-#include "keeper/requests.hpp"
+#include "keeper/requests/requests.hpp"
 
 namespace troth::keeper {
 

@@ -2,14 +2,14 @@
 // clients. It never runs a user's code itself.
 //
 // Read control/records.hpp first, for the board, orders, reports and tallies. Then, by folder:
-//   (here)        Requests answers callers, and Notice SIGTERM. control/policy.hpp has the decisions,
-//                 and folder/ the disk.
+//   (here)        Notice answers SIGTERM. control/policy.hpp has the decisions, and folder/ the disk.
+//   requests/     Requests answers callers, through a table that each subject fills.
 //   membership/   Election finds the coordinator or becomes it, and Tree is the link to it.
 //   node/         Supervisor obeys the board, with an Attempt for each job that runs here. Launcher starts
 //                 each DomainProcess, Sampler watches it, and CheckpointCopier copies its parts.
 //   rules/        The decisions that jobs and groups share. Nothing there touches a network or a disk.
 //   coordinator/  Coordinator, and the Leadership that its parts share for one term. By subject:
-//     attempts/   A Job for each job, with a Run for its attempt.
+//     attempts/   A Job for each job, with its CurrentAttempt.
 //     machines/   The Roster. JobQueue gives jobs their machines, and Departures takes those away.
 //     files/      BlobReplicator and Repairer keep two copies of files, and PartMover moves checkpoints.
 //     mail/       Each job's Mailbox of messages and emitted files.

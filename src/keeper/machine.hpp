@@ -50,6 +50,10 @@ struct Machine {
   // The receipts that the latest `troth forget` has shown.
   std::atomic<std::shared_ptr<const Json>> receipts{std::make_shared<const Json>(Json::object())};
 
+  // Refuses a request that would write, while the disk has a fault.
+  void require_disk() const {
+    if (const std::string fault = disk.fault(); !fault.empty()) throw Refusal(fault);
+  }
   [[nodiscard]] bool joins_others() const {
     return config.join.size() > 1 || (config.join.size() == 1 && first_join != FirstJoin::itself);
   }

@@ -58,4 +58,21 @@ struct Stamp {
 };
 TROTH_JSON(Stamp, term, serial)
 
+// Asks a machine to keep blobs of a job. See BlobReplicator::Charge for the marks.
+struct KeepRequest {
+  std::string job;
+  std::string life;
+  std::vector<Blob> blobs;
+  Names sources;  // addresses
+  Stamp stamp;
+  unsigned copies = 1;  // on that machine
+  bool is_result = false;
+  bool provisional = false;      // a result whose job the catalog does not have as done
+  bool accepted = true;          // the catalog has the job
+  std::vector<Blob> unrecorded;  // letters that the catalog lacks
+  bool reread = false;           // copies that it has count only once they have been read
+  std::string upgrade;           // as in Deletions
+};
+TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, accepted, unrecorded, reread, upgrade)
+
 }  // namespace troth::keeper

@@ -148,10 +148,6 @@ bool is_cut_off(const Machine& machine, const Names& addresses, Timeout timeout)
   return !poll->states.contains(LinkState::sound) && poll->states.contains(LinkState::broken);
 }
 
-bool is_link_check(const std::string& type) {
-  return type == "echo" || type == "call_back" || type == "check_link";
-}
-
 Json answer_link_check(const Machine& machine, const Json& request) {
   const Timeout timeout(request.at("timeout_ms").get<Timeout::rep>());
   Json answer{{"padding", request.value("padding", "")}};

@@ -39,7 +39,7 @@ enum class Scrutiny {
 [[nodiscard]] bool is_cut_off(const Machine& machine, const Names& addresses, Timeout timeout);
 
 // The other side of these.
-[[nodiscard]] bool is_link_check(const std::string& type);
+inline constexpr std::array link_checks{"echo", "call_back", "check_link"};
 [[nodiscard]] Json answer_link_check(const Machine& machine, const Json& request);
 
 }  // namespace troth::keeper

@@ -276,18 +276,7 @@ void BlobReplicator::advance() {
   std::ranges::copy_if(charge_.blobs, std::back_inserter(unrecorded), [this](const Blob& blob) {
     return charge_.unrecorded && charge_.unrecorded->contains(blob.hash);
   });
-  const Json request{{"job", charge_.job},
-                     {"life", charge_.life},
-                     {"unrecorded", unrecorded},
-                     {"blobs", charge_.blobs},
-                     {"sources", sources},
-                     {"stamp", leadership_.next_stamp()},
-                     {"is_result", charge_.is_result},
-                     {"provisional", charge_.is_result && !charge_.recorded},
-                     {"upgrade", leadership_.upgrade},
-                     {"accepted", charge_.is_result || charge_.recorded},
-                     {"reread", must_reread_ || is_last_copy},
-                     {"copies", charge_.is_result && wanted == 1 ? 2 : 1}};
+  const KeepRequest request{.job = charge_.job, .life = charge_.life, .blobs = charge_.blobs, .sources = sources, .stamp = leadership_.next_stamp(), .copies = charge_.is_result && wanted == 1 ? 2U : 1U, .is_result = charge_.is_result, .provisional = charge_.is_result && !charge_.recorded, .accepted = charge_.is_result || charge_.recorded, .unrecorded = unrecorded, .reread = must_reread_ || is_last_copy, .upgrade = leadership_.upgrade};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
   try_->sources = having;
@@ -325,7 +314,7 @@ bool BlobReplicator::may_keep_together(const Caller& caller, const Try& progress
   }
 }
 
-BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progress, const Json& request,
+BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progress, const KeepRequest& request,
                                               std::size_t wanted, const Action& doubt_sources) {
   Outcome outcome{.problem = "no second machine is up"};
   std::vector<Member> holders;
@@ -395,7 +384,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   if (holders.size() == wanted || !outcome.all_answered) outcome.sharing.clear();
   if (!outcome.sharing.empty()) outcome.problem = outcome.sharing;
   try {
-    if (holders.size() > 1 && request.at("provisional") &&
+    if (holders.size() > 1 && request.provisional &&
         !caller.call(holders.front().address, "keep", request, call_timeout).contains("paths"))
       throw std::runtime_error(holders.front().name + " has lost its copy");
     // The first may have died while the second was syncing.

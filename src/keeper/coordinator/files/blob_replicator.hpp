@@ -114,7 +114,7 @@ class BlobReplicator {
   };
 
   static bool may_keep_together(const Caller& caller, const Try& progress, std::size_t wanted);
-  static Outcome place(const Caller& caller, Try& progress, const Json& request, std::size_t wanted,
+  static Outcome place(const Caller& caller, Try& progress, const KeepRequest& request, std::size_t wanted,
                        const Action& doubt_sources);
   void watch_try();
   void unmark();
