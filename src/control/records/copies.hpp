@@ -73,6 +73,7 @@ struct KeepRequest {
   bool reread = false;           // copies that it has count only once they have been read
   std::string upgrade;           // as in Deletions
 };
-TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, accepted, unrecorded, reread, upgrade)
+TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, accepted,
+           unrecorded, reread, upgrade)
 
 }  // namespace troth::keeper

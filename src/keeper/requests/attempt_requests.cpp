@@ -1,8 +1,8 @@
 #include "keeper/requests/attempt_requests.hpp"
 
 #include "control/checks.hpp"
-#include "folder/log_folder.hpp"
 #include "folder/lives.hpp"
+#include "folder/log_folder.hpp"
 #include "keeper/groups/bundle_folder.hpp"
 #include "keeper/groups/group_stores.hpp"
 #include "keeper/node/attempt_audit.hpp"
@@ -24,20 +24,19 @@ Json give_part(Machine& machine, const Json& request) {
   const FileSizes lacking =
       CheckpointStore::offer(asker, request.value("as", job), request.at("attempt"), {part});
   machine.checkpoints.send_offered(asker, job, lacking, [&](const std::string& file) {
-    if (!machine.checkpoints.check(job, part, file))
-      throw DamagedFile("its copy of " + file + " is damaged");
+    if (!machine.checkpoints.check(job, part, file)) throw DamagedFile("its copy of " + file + " is damaged");
   });
   return {{"part", part}};
 }
 
 Json list_reread_parts(Machine& machine, const Json& request) {
-    const std::string job = plain_name(request.at("job"));
-    machine.checkpoints.reread(job, request.at("checkpoint"),
-                                request.value("changed", false) ? Rereading::changed : Rereading::all);
-    Json parts = Json::array();
-    for (const SavedPart& part : machine.checkpoints.parts_of(job, request["checkpoint"]))
-      parts.push_back(part.domain);
-    return {{"parts", parts}};
+  const std::string job = plain_name(request.at("job"));
+  machine.checkpoints.reread(job, request.at("checkpoint"),
+                             request.value("changed", false) ? Rereading::changed : Rereading::all);
+  Json parts = Json::array();
+  for (const SavedPart& part : machine.checkpoints.parts_of(job, request["checkpoint"]))
+    parts.push_back(part.domain);
+  return {{"parts", parts}};
 }
 
 void send_logs(Machine& machine, Connection& client, const Json& request) {
@@ -58,11 +57,13 @@ void send_logs(Machine& machine, Connection& client, const Json& request) {
 // Those of coordinator/files/group_shelter.hpp.
 void add_shelter_requests(RequestTable& table, Machine& machine, Supervisor& supervisor) {
   table.add("group_copies", [&](const Json& request) -> Json {
-    return {{"copies", list_group_copies(machine, request.at("job"), request.at("life"), request.at("reread"))}};
+    return {
+        {"copies", list_group_copies(machine, request.at("job"), request.at("life"), request.at("reread"))}};
   });
   table.add("shelter_part", [&](const Json& request) -> Json {
     const std::string job = plain_name(request.at("job"));
-    const GroupCopy copy = shelter_group_part(machine, job, request.at("life"), request.at("sources"), request.at("part"));
+    const GroupCopy copy =
+        shelter_group_part(machine, job, request.at("life"), request.at("sources"), request.at("part"));
     machine.loop.ask([&] { supervisor.note_stake(job); });
     return copy;
   });

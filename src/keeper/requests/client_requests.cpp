@@ -19,16 +19,26 @@ constexpr std::size_t shown_jobs = 20;  // on the dashboard, of those that are q
 
 }  // namespace
 
-ClientRequests::ClientRequests(RequestTable& table, Machine& machine, Tree& tree, WhyQuery& why_query, MetricsCollector& metrics, catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator)
-    : machine_(machine), tree_(tree), why_query_(why_query), metrics_(metrics), catalog_(catalog), coordinator_(coordinator) {
-  for (const char* const type : {"submit", "wait", "cancel", "hold", "resume", "lives", "delete", "retire", "inquire", "post", "letters", "locate"})
+ClientRequests::ClientRequests(RequestTable& table, Machine& machine, Tree& tree, WhyQuery& why_query,
+                               MetricsCollector& metrics, catalog::Service& catalog,
+                               std::unique_ptr<Coordinator>& coordinator)
+    : machine_(machine),
+      tree_(tree),
+      why_query_(why_query),
+      metrics_(metrics),
+      catalog_(catalog),
+      coordinator_(coordinator) {
+  for (const char* const type : {"submit", "wait", "cancel", "hold", "resume", "lives", "delete", "retire",
+                                 "inquire", "post", "letters", "locate"})
     table.add(type, std::bind_front(&ClientRequests::coordinate, this));
   table.add_exchange("status", [this](Connection& client, const Json& request) {
     client.send(client.keep_alive([&] { return coordinate(request); }));
     ::malloc_trim(0);  // the list of jobs is many small blocks, whose pages malloc would keep for good
   });
   table.add("overview", std::bind_front(&ClientRequests::overview, this));
-  table.add("inquire_here", [this](const Json& request) { return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); }); });
+  table.add("inquire_here", [this](const Json& request) {
+    return on_loop([&](const Reply& reply) { why_query_.ask_here(request, reply); });
+  });
   table.add_exchange("put", std::bind_front(&ClientRequests::take_upload, this));
   table.add("forget", std::bind_front(&ClientRequests::forget, this));
   table.add_exchange("stop", std::bind_front(&ClientRequests::stop, this));
@@ -180,15 +190,16 @@ Json ClientRequests::forget(const Json& request) {
 }
 
 void ClientRequests::stop(Connection& client, const Json& request) {
-    if (const std::string waiting = request.value("retire", false) ? mark_retired() : ""; !waiting.empty()) return client.send({{"waiting", waiting}});
-    for (const std::string& witness : request.value("witnesses", Names()))
-      run_logged([&] { machine_.caller.call(witness, "farewell", {{"stop", request.at("stop")}}, 1s); });
-    const bool restarts = request.value("restart", false);
-    if (restarts) rekeying_.allow_restart(request);
-    machine_.restarts = restarts;
-    // The connection closes when the process exits, which is how the client knows.
-    machine_.loop.stop();
-    client.send(Json::object());
+  if (const std::string waiting = request.value("retire", false) ? mark_retired() : ""; !waiting.empty())
+    return client.send({{"waiting", waiting}});
+  for (const std::string& witness : request.value("witnesses", Names()))
+    run_logged([&] { machine_.caller.call(witness, "farewell", {{"stop", request.at("stop")}}, 1s); });
+  const bool restarts = request.value("restart", false);
+  if (restarts) rekeying_.allow_restart(request);
+  machine_.restarts = restarts;
+  // The connection closes when the process exits, which is how the client knows.
+  machine_.loop.stop();
+  client.send(Json::object());
 }
 
 // The client may have stood still since the coordinator let this machine go, and so may the disk. So the last
@@ -211,6 +222,5 @@ std::string ClientRequests::mark_retired() {
   }
   return waiting;
 }
-
 
 }  // namespace troth::keeper

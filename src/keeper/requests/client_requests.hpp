@@ -12,7 +12,9 @@ namespace troth::keeper {
 class ClientRequests {
  public:
   // `coordinator` is empty unless this keeper is it, and belongs to the loop.
-  ClientRequests(RequestTable& table, Machine& machine, Tree& tree, WhyQuery& why_query, MetricsCollector& metrics, catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator);
+  ClientRequests(RequestTable& table, Machine& machine, Tree& tree, WhyQuery& why_query,
+                 MetricsCollector& metrics, catalog::Service& catalog,
+                 std::unique_ptr<Coordinator>& coordinator);
 
   void serve_dashboard(Connection& caller);
 

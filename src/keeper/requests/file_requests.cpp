@@ -29,14 +29,19 @@ FileRequests::FileRequests(RequestTable& table, Machine& machine, Tree& tree, ca
   table.add_exchange("fetch", std::bind_front(&BlobStore::serve, &machine.blobs));
   table.add_exchange("extents", std::bind_front(HeldBlob::serve, std::ref(machine)));
   table.add_exchange("result_text", std::bind_front(&FileRequests::send_result_text, this));
-  table.add("obtain", [this](const Json& request) -> Json { return {{"path", machine_.blobs.obtain(request.at("blob"), request.at("relay"), {})}}; });
-  table.add("checksums", [this](const Json& request) -> Json { return machine_.blobs.checksums_of(request.at("blob")); });
+  table.add("obtain", [this](const Json& request) -> Json {
+    return {{"path", machine_.blobs.obtain(request.at("blob"), request.at("relay"), {})}};
+  });
+  table.add("checksums",
+            [this](const Json& request) -> Json { return machine_.blobs.checksums_of(request.at("blob")); });
   table.add("write_out", std::bind_front(write_out, std::ref(machine)));
   table.add_exchange("fill_out", std::bind_front(fill_out, std::ref(machine)));
 
   table.add("keep", std::bind_front(&FileRequests::keep, this));
   table.add("release", std::bind_front(&FileRequests::release, this));
-  table.add("sound_among", [this](const Json& request) -> Json { return {{"names", machine_.blobs.sound_among(request.at("names"))}}; });
+  table.add("sound_among", [this](const Json& request) -> Json {
+    return {{"names", machine_.blobs.sound_among(request.at("names"))}};
+  });
   table.add("note_accepted", [this](const Json& request) {
     note_accepted(machine_.dir(), request.at("job"), request.at("life"));
     return Json::object();
@@ -50,7 +55,9 @@ FileRequests::FileRequests(RequestTable& table, Machine& machine, Tree& tree, ca
     await_clean_era();
     return Json::object();
   });
-  table.add("deletions", [this](const Json&) -> Json { return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}}; });
+  table.add("deletions", [this](const Json&) -> Json {
+    return {{"lives", read_deletions(machine_.dir() / deletions_file).lives}};
+  });
 }
 
 Json FileRequests::keep(const KeepRequest& request) {
@@ -210,6 +217,5 @@ void FileRequests::send_result_text(Connection& client, const Json& request) {
   }));
   if (text) client.send_bytes(*text);
 }
-
 
 }  // namespace troth::keeper

@@ -16,7 +16,8 @@ namespace troth::keeper {
 
 using namespace std::chrono_literals;
 
-MembershipRequests::MembershipRequests(RequestTable& table, Machine& machine, Tree& tree, catalog::Service& catalog)
+MembershipRequests::MembershipRequests(RequestTable& table, Machine& machine, Tree& tree,
+                                       catalog::Service& catalog)
     : machine_(machine), tree_(tree), catalog_(catalog) {
   table.add("ping", std::bind_front(&MembershipRequests::ping, this));
   table.add("hello", std::bind_front(&MembershipRequests::hello, this));
@@ -26,14 +27,20 @@ MembershipRequests::MembershipRequests(RequestTable& table, Machine& machine, Tr
     note_farewell(machine_.dir(), request.at("stop"));
     return Json::object();
   });
-  for (const char* const type : link_checks) table.add(type, std::bind_front(answer_link_check, std::cref(machine)));
+  for (const char* const type : link_checks)
+    table.add(type, std::bind_front(answer_link_check, std::cref(machine)));
   table.add_last("pass", [this](const std::shared_ptr<Connection>& caller, const Json& request) {
     const std::string to = request.at("to");
-    if (machine_.loop.ask([&] { return tree_.states_at(to).empty(); })) throw Refusal("no member is at " + to);
+    if (machine_.loop.ask([&] { return tree_.states_at(to).empty(); }))
+      throw Refusal("no member is at " + to);
     pass_to(*caller, to);
   });
-  table.add_last("prove_folder", [this](const std::shared_ptr<Connection>& caller, const Json&) { prove_folder(*caller, machine_.dir()); });
-  table.add("seek_proof", [this](const Json& request) -> Json { return {{"found", is_on_disk_of(machine_.dir(), request.at("file"))}}; });
+  table.add_last("prove_folder", [this](const std::shared_ptr<Connection>& caller, const Json&) {
+    prove_folder(*caller, machine_.dir());
+  });
+  table.add("seek_proof", [this](const Json& request) -> Json {
+    return {{"found", is_on_disk_of(machine_.dir(), request.at("file"))}};
+  });
 }
 
 Json MembershipRequests::screen(const Json& request) {
@@ -41,7 +48,8 @@ Json MembershipRequests::screen(const Json& request) {
   const std::string cluster = request.value("cluster", "");
   if (type == "hello" || type == "attach") {
     if (const std::string clash = loopback_clash(machine_.self.address, request.value("address", ""));
-        !clash.empty()) return {{"expelled", clash}};
+        !clash.empty())
+      return {{"expelled", clash}};
   }
   // With nobody to ask, a keeper whose disk is new can only wait for its cluster to call.
   // One with no --join at all means to found a new cluster where a forgotten machine was, or alone in
@@ -59,9 +67,11 @@ Json MembershipRequests::screen(const Json& request) {
   }
   if (const std::string own = machine_.identity.id(); !cluster.empty() && cluster != own &&
                                                       (!own.empty() || type == "release") &&
-                                                      !repeats_split(machine_.dir(), request)) return {{"foreign", true}};
+                                                      !repeats_split(machine_.dir(), request))
+    return {{"foreign", true}};
   if (const std::string clash = type == "attach" || type == "hello" ? name_clash(request) : "";
-      !clash.empty()) return {{"expelled", clash}};
+      !clash.empty())
+    return {{"expelled", clash}};
   return nullptr;
 }
 
@@ -122,6 +132,5 @@ Json MembershipRequests::hello(const Json& request) {
           {"protocol", keeper_protocol},
           {"hears_coordinator", hears_coordinator}};
 }
-
 
 }  // namespace troth::keeper

@@ -10,11 +10,14 @@ void RequestTable::add(const std::string& type, std::function<Json(const Json&)>
   });
 }
 
-void RequestTable::add_exchange(const std::string& type, std::function<void(Connection&, const Json&)> exchange) {
-  handlers_[type] = {[exchange = std::move(exchange)](const std::shared_ptr<Connection>& caller, const Json& request) { exchange(*caller, request); }};
+void RequestTable::add_exchange(const std::string& type,
+                                std::function<void(Connection&, const Json&)> exchange) {
+  handlers_[type] = {[exchange = std::move(exchange)](const std::shared_ptr<Connection>& caller,
+                                                      const Json& request) { exchange(*caller, request); }};
 }
 
-void RequestTable::add_last(const std::string& type, std::function<void(const std::shared_ptr<Connection>&, const Json&)> take) {
+void RequestTable::add_last(const std::string& type,
+                            std::function<void(const std::shared_ptr<Connection>&, const Json&)> take) {
   handlers_[type] = {std::move(take), true};
 }
 

@@ -15,7 +15,8 @@ class RequestTable {
   // For one that sends or receives by itself.
   void add_exchange(const std::string& type, std::function<void(Connection&, const Json&)> exchange);
   // For one after which the connection takes no other.
-  void add_last(const std::string& type, std::function<void(const std::shared_ptr<Connection>&, const Json&)> take);
+  void add_last(const std::string& type,
+                std::function<void(const std::shared_ptr<Connection>&, const Json&)> take);
 
   // Returns whether the connection can take another request.
   [[nodiscard]] bool serve(const std::shared_ptr<Connection>& connection, const Json& request) const;

@@ -11,8 +11,12 @@ namespace troth::keeper {
 class Requests {
  public:
   // `coordinator` is empty unless this keeper is it, and belongs to the loop.
-  Requests(Machine& machine, Tree& tree, Supervisor& supervisor, WhyQuery& why_query, MetricsCollector& metrics, catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator)
-      : machine_(machine), membership_(table_, machine, tree, catalog), files_(table_, machine, tree, catalog), clients_(table_, machine, tree, why_query, metrics, catalog, coordinator) {
+  Requests(Machine& machine, Tree& tree, Supervisor& supervisor, WhyQuery& why_query,
+           MetricsCollector& metrics, catalog::Service& catalog, std::unique_ptr<Coordinator>& coordinator)
+      : machine_(machine),
+        membership_(table_, machine, tree, catalog),
+        files_(table_, machine, tree, catalog),
+        clients_(table_, machine, tree, why_query, metrics, catalog, coordinator) {
     add_attempt_requests(table_, machine, tree, supervisor);
   }
 

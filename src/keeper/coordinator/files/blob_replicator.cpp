@@ -276,7 +276,18 @@ void BlobReplicator::advance() {
   std::ranges::copy_if(charge_.blobs, std::back_inserter(unrecorded), [this](const Blob& blob) {
     return charge_.unrecorded && charge_.unrecorded->contains(blob.hash);
   });
-  const KeepRequest request{.job = charge_.job, .life = charge_.life, .blobs = charge_.blobs, .sources = sources, .stamp = leadership_.next_stamp(), .copies = charge_.is_result && wanted == 1 ? 2U : 1U, .is_result = charge_.is_result, .provisional = charge_.is_result && !charge_.recorded, .accepted = charge_.is_result || charge_.recorded, .unrecorded = unrecorded, .reread = must_reread_ || is_last_copy, .upgrade = leadership_.upgrade};
+  const KeepRequest request{.job = charge_.job,
+                            .life = charge_.life,
+                            .blobs = charge_.blobs,
+                            .sources = sources,
+                            .stamp = leadership_.next_stamp(),
+                            .copies = charge_.is_result && wanted == 1 ? 2U : 1U,
+                            .is_result = charge_.is_result,
+                            .provisional = charge_.is_result && !charge_.recorded,
+                            .accepted = charge_.is_result || charge_.recorded,
+                            .unrecorded = unrecorded,
+                            .reread = must_reread_ || is_last_copy,
+                            .upgrade = leadership_.upgrade};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
   try_->sources = having;
