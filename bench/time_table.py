@@ -77,8 +77,9 @@ def reduce(unknowns: int, trace: pathlib.Path, samples: pathlib.Path) -> Record:
 
 
 def spent_between(machine: Record, begin: float, end: float) -> dict[str, float]:
-    first, last = (min(machine["samples"], key=lambda each: float(abs(each["at"] - at))) for at in (begin, end))
-    spent = {key: last[key] - first.get(key, 0) for key in last}
+    samples = [each for each in machine["samples"] if "node" in each]  # a node that has ended counts as its keeper
+    first, last = (min(samples, key=lambda each: float(abs(each["at"] - at))) for at in (begin, end))
+    spent = {key: last[key] - first[key] for key in last}
     spent["tasks"] = sum(seconds for step, seconds in machine["busy"].items()
                          if first["at"] <= int(step) * STEP < last["at"])
     return spent
