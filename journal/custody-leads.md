@@ -13,8 +13,3 @@ Models that tested the keeper left these, from reading. Each was checked against
 
 These were mended: [a user's own `work/`](bugs/keeper-erases-folders.md), [a damaged envelope](bugs/resume-forgot-letters.md), [unsynced copies of checkpoints](bugs/checkpoints-not-synced.md),
 [a `forget` that excused other disks](bugs/forget-excused-other-disks.md) and [a write-back that is cut short](bugs/write-back-cut-short.md).
-
-## A result that 0.2.0 deleted, in one keeper's folder
-
-If a catalog in the folders saw the deletion, [it is read](bugs/stale-stored-result.md). Otherwise no fix is possible. Take a machine that stops while a job is done. In one history the job is then deleted, and in the other it is not. The machine's folder has the same bytes in both,
-so a reader of that folder gives the result in both or in neither. Earlier releases' results must stay readable, so it gives it.

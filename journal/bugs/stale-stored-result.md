@@ -42,5 +42,5 @@
 - **Test.** tests/cluster/fences/test_earlier_releases.py.
 - **Second fix.** Both copies outlast a deletion that is followed at once by a stop. So the reader also opens the newest catalog in those folders, in files or in etcd, and refuses the id in the same way unless that lists the result. Three tests in tests/releases/test_deletions.py show it.
 - **Cost.** A folder whose catalog is older than the job gives its result only by that name.
-- **Left.** Folders with no catalog that saw the deletion [cannot tell](../custody-leads.md#a-result-that-020-deleted-in-one-keepers-folder).
+- **Left.** Folders with no catalog that saw the deletion could not tell. They [no longer try](../stopped-folders.md).
   A refusal after a restore loses nothing, and ends when the cluster starts.

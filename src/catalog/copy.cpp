@@ -43,12 +43,6 @@ std::optional<Copy> readable_copy_in(const CheckedFile& file) {
 
 }  // namespace
 
-std::string cluster_id_in(const std::filesystem::path& file) {
-  std::string line = read_whole_file(file);
-  line.resize(std::min(line.size(), line.find('\n')));
-  return line.substr(line.rfind(' ') + 1);
-}
-
 std::optional<json> CheckedFile::load() const {
   if (!std::filesystem::exists(path_)) return std::nullopt;
   const std::string bytes = read_whole_file(path_);

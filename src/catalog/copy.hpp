@@ -29,9 +29,6 @@ class CheckedFile {
   std::string cluster_id_;
 };
 
-// The cluster that such a file names, unchecked. Throws if it cannot be read.
-[[nodiscard]] std::string cluster_id_in(const std::filesystem::path& file);
-
 // What a machine's last seat left on its disk.
 struct Copy {
   Layout layout;  // when the seat was taken

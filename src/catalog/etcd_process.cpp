@@ -65,14 +65,6 @@ void await_first_founder(const Layout& layout, const Holder& own, Network& netwo
   }
 }
 
-std::optional<Copy> read_stopped_holder(const fs::path& dir) {
-  std::optional<Copy> copy = CopyFile(dir / "records", cluster_id_in(dir / "records"), "").load();
-  if (copy && copy->layout.etcd)
-    copy =
-        copy_from(read_stopped_member(dir / (data_dir_prefix + copy->seat), true, !copy->checksummed), *copy);
-  return copy && copy->table.version > 0 && copy->damaged.empty() ? std::move(copy) : std::nullopt;
-}
-
 EtcdLauncher::EtcdLauncher(const security::Credentials& credentials, const Options& options)
     : program_(options.etcd_program),
       dir_(options.dir),

@@ -34,10 +34,6 @@ inline constexpr std::uintmax_t etcd_room_bytes = std::uintmax_t{160} << 20;
 // ahead.
 void await_first_founder(const Layout& layout, const Holder& own, Network& network);
 
-// The records in a stopped holder's folder, whether of files or of etcd. It needs no credentials, and writes
-// nothing. None if it has none, or any is damaged. Throws if it cannot be read.
-[[nodiscard]] std::optional<Copy> read_stopped_holder(const std::filesystem::path& dir);
-
 class EtcdLauncher {
  public:
   EtcdLauncher(const security::Credentials& credentials, const Options& options);

@@ -16,12 +16,9 @@ namespace {
 class StoredFiles {
  public:
   // `life` may be "", unless the folders know several of that id.
-  StoredFiles(const fs::path& dir, std::string id, std::string life)
-      : id_(std::move(id)), life_(std::move(life)) {
-    const std::vector<fs::path> keepers = stored_keepers(dir);
-    for (const fs::path& folder : keepers)
-      deleted_.add(keeper::read_deletions(folder / keeper::deletions_file).lives);
-    for (const bool is_named = !life_.empty(); const fs::path& folder : keepers) {
+  StoredFiles(const fs::path& dir, std::string id, std::string life, keeper::Lives deleted = {})
+      : id_(std::move(id)), life_(std::move(life)), deleted_(std::move(deleted)) {
+    for (const bool is_named = !life_.empty(); const fs::path& folder : stored_keepers(dir)) {
       for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder)) {
         for (const fs::path& file : keeper::list_folder(node)) add(folder, file, is_named);
       }
@@ -53,13 +50,6 @@ class StoredFiles {
         all[keeper::name_among_pasts(letter.second, hash, hashes.size())] = hash;
     }
     return all;
-  }
-
-  [[nodiscard]] bool agree_with(const std::optional<keeper::ResultMail>& mail) const {
-    return std::ranges::all_of(contents(), [&](const auto& each) {
-      const auto& [letter, hashes] = each;
-      return mail && hashes.size() == 1 && mail->agrees_with(letter.first, letter.second, hashes.front());
-    });
   }
 
   // Returns how many it wrote.
@@ -132,12 +122,15 @@ class StoredFiles {
 
   const std::string id_;
   std::string life_;
-  keeper::Lives deleted_;
+  const keeper::Lives deleted_;
   std::map<std::string, File> files_;  // by hash
 };
 
 std::size_t write_confirmed_files(const fs::path& dir, const keeper::JobName& name, const fs::path& out) {
-  const StoredFiles files(dir, name.id, name.key.empty() ? read_receipt(dir, name.id) : name.life());
+  keeper::Lives deleted;
+  for (const fs::path& folder : stored_keepers(dir))
+    deleted.add(keeper::read_deletions(folder / keeper::deletions_file).lives);
+  const StoredFiles files(dir, name.id, name.key.empty() ? read_receipt(dir, name.id) : name.life(), deleted);
   keeper::Unpacked none;
   none.inputs = keeper::JobInputs::unknown();
   return files.write(name.life() == name.key ? files.confirmed() : files.of_every_past(), out, none);
@@ -182,24 +175,12 @@ StoredFiles::Hashes files_of_earlier(const fs::path& dir, const StoredFiles& fil
 
 }  // namespace
 
-std::optional<keeper::Unpacked> read_result_alone(const fs::path& dir, const std::string& job,
-                                                  const fs::path& out) {
-  return read_stored_result(dir, job, out, [&](const fs::path& copy) {
-    const Json line = keeper::header_of_kept(copy);
-    // Only the catalog knows which results those jobs have now.
-    if (line.contains("sources")) return false;
-    const auto mail =
-        line.contains("mail") ? std::optional(line["mail"].get<keeper::ResultMail>()) : std::nullopt;
-    return has_every_letter(dir) && StoredFiles(dir, copy.stem(), line.at("life")).agree_with(mail);
-  });
-}
-
 std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::string& job,
                                                 const fs::path& out) {
   const keeper::JobName name(job);
   std::optional<keeper::Unpacked> result;
   try {
-    result = read_result_alone(dir, job, out);
+    result = read_stored_result(dir, job, out);
   } catch (const std::runtime_error&) {
     write_confirmed_files(dir, name, out);
     throw;

@@ -5,10 +5,7 @@
 
 namespace troth::cli {
 
-// As read_stored_result(), which learns of a job's pasts from its letters in `dir`.
-[[nodiscard]] std::optional<keeper::Unpacked> read_result_alone(const fs::path& dir, const std::string& job,
-                                                                const fs::path& out);
-// The same, and writes the emitted files that the result names, too. With no result it writes
+// As read_stored_result(), and writes the emitted files that the result names, too. With no result it writes
 // those that the folders know to have been confirmed, and throws. None if there are none of those either.
 [[nodiscard]] std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::string& job,
                                                               const fs::path& out);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "catalog/etcd_process.hpp"
 #include "cli/receipts.hpp"
 #include "control/records.hpp"
 #include "folder/blob_store.hpp"
@@ -71,32 +70,6 @@ bool is_of_cluster(const fs::path& copy, const std::string& cluster, const fs::p
   return row == member.parent_path() && (row.filename() == "machines" || row.filename() == "hosts");
 }
 
-// Versions whose results name no life left no trace of a deletion, except that the job's record went. False
-// if none of these folders has that cluster's catalog. `copies` are of one result.
-bool newest_catalog_lacks(const Found& found, const std::map<fs::path, std::string>& copies) {
-  const auto progress = [](const catalog::Copy& each) {
-    return std::tuple(each.layout.era, each.last_write, each.table.version);
-  };
-  std::optional<catalog::Copy> newest;
-  for (const fs::path& folder : found.keepers) {
-    const auto is_akin = [&](const auto& each) {
-      return keeper_of(each.first) == folder || is_of_cluster(each.first, cluster_named_in(folder), folder);
-    };
-    try {
-      if (std::ranges::none_of(copies, is_akin)) continue;
-      std::optional<catalog::Copy> held = catalog::read_stopped_holder(folder / keeper::catalog_folder);
-      if (held && (!newest || progress(*held) > progress(*newest))) newest = std::move(held);
-    } catch (const std::exception&) {
-      continue;  // it was no holder, or cannot tell
-    }
-  }
-  if (!newest) return false;
-  const fs::path& copy = copies.begin()->first;
-  const catalog::Record& job =
-      newest->table.records[keeper::board_key(keeper::job_prefix, copy.stem().string())];
-  return job.value.find(hash_of_copy(copy)) == std::string::npos;
-}
-
 std::optional<fs::path> sound_copy_of(const Found& found, const fs::path& name) {
   for (const fs::path& folder : found.keepers) {
     for (const fs::path& node : keeper::list_folder(folder / keeper::kept_folder)) {
@@ -127,64 +100,100 @@ std::string list_names(const std::map<fs::path, std::string>& results, const std
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-// What the folders have heard of the jobs of one id.
+// What the folders have heard of the jobs of one id. A folder that was away, or that a restore passed by, has
+// old news. So none of this is sure enough to keep a copy from its own hash.
 struct Fates {
   std::set<fs::path> deleted;     // copies
   std::set<fs::path> superseded;  // copies that the id alone no longer means
-  std::set<fs::path> disowned;    // those of them that ID@LIFE does not mean either
-  std::set<fs::path> set_aside;   // copies that are listed as ID@HASH, or once were
+  std::set<fs::path> set_aside;   // those of them that ID@LIFE does not mean either
+  std::set<fs::path> standing;    // copies that name no life, and that their catalog had after its upgrade
   std::string receipt;            // unless that life is deleted
-  bool know_standing = false;     // which results of earlier versions the catalog still has
 };
 
-Fates fates_of(const Found& found, const keeper::JobName& name, std::string receipt) {
+Fates fates_of(const Found& found, std::string receipt) {
   Fates fates{.receipt = std::move(receipt)};
-  std::map<fs::path, keeper::Deletions> notes;
-  std::set<std::string> remade;
-  for (const fs::path& folder : found.keepers) {
-    notes[folder] = keeper::read_deletions(folder / keeper::deletions_file);
-    remade.merge(notes[folder].remade_results);
-  }
   std::set<std::pair<fs::path, std::string>> held;  // folders and hashes
   for (const auto& [file, life] : found.results) held.emplace(keeper_of(file), hash_of_copy(file));
-  for (const auto& [folder, deleted] : notes) {
+  for (const fs::path& folder : found.keepers) {
+    const keeper::Deletions deleted = keeper::read_deletions(folder / keeper::deletions_file);
     const std::optional<keeper::StandingResults> standing = keeper::read_standing(folder);
-    fates.know_standing = fates.know_standing || standing;
     if (deleted.lives.contains(fates.receipt)) fates.receipt.clear();
     for (const auto& [file, life] : found.results) {
       const std::string hash = hash_of_copy(file);
       const bool has_life = !life.empty() && !keeper::is_early(life);
-      const bool is_unlisted = life.empty() && name.key.empty() && standing &&
-                               !standing->results.contains(hash) &&
-                               is_of_cluster(file, standing->cluster, folder);
-      if (std::ranges::count(deleted.old_results, hash) > 0 || (has_life && deleted.lives.contains(life)) ||
-          is_unlisted)
+      if (life.empty() && standing && is_of_cluster(file, standing->cluster, folder))
+        (standing->results.contains(hash) ? fates.standing : fates.deleted).insert(file);
+      if (std::ranges::count(deleted.old_results, hash) > 0 || (has_life && deleted.lives.contains(life)))
         fates.deleted.insert(file);
       if (has_life && deleted.superseded.contains(life)) fates.superseded.insert(file);
       // A job may have been done with it since, which only its holders are sure to have heard.
       if (!deleted.superseded_results.contains(hash) || (has_life && !held.contains({folder, hash})))
         continue;
       fates.set_aside.insert(file);
-      if (!deleted.awaited_results.contains(hash)) fates.disowned.insert(file);
-      if (fates.disowned.contains(file) || !remade.contains(hash)) fates.superseded.insert(file);
+      fates.superseded.insert(file);
     }
   }
   return fates;
 }
 
-// A result that is set aside remains its job's, until that job has gone another way.
-void disown_outlived(const Found& found, const PastTest& has_one_past, Fates& fates) {
-  std::map<fs::path, bool> stands;  // by name
-  for (const auto& [file, life] : found.results) {
-    if (!fates.set_aside.contains(file) || fates.disowned.contains(file)) continue;
-    if (!stands.contains(file.filename())) {
-      const std::optional<fs::path> copy = sound_copy_of(found, file.filename());
-      stands[file.filename()] = copy && has_one_past(*copy);
-    }
-    if (stands[file.filename()]) continue;
-    fates.disowned.insert(file);
-    fates.superseded.insert(file);
+// Leaves in `found` the copies of the one result that `job`, an id or ID@LIFE, is known to mean.
+void choose_result(Found& found, const fs::path& dir, const std::string& job) {
+  std::map<fs::path, std::string>& copies = found.results;
+  const bool is_plain = keeper::JobName(job).key.empty();
+  const Fates fates = fates_of(found, read_receipt(dir, job));
+  // If none would be left, the user may still want one of them.
+  const auto pass_over = [&](const auto& is_unfit, const std::string& why) {
+    std::set<std::string> names;
+    for (const auto& [file, life] : copies)
+      names.insert(keeper::name_result(file.stem(), "", hash_of_copy(file)));
+    std::erase_if(copies, [&](const auto& each) { return is_unfit(each.first); });
+    if (!copies.empty()) return;
+    throw std::runtime_error(fmt::format("the cluster is not running, and {}; start the cluster, or give {}",
+                                         why, fmt::join(names, " or ")));
+  };
+  pass_over([&](const fs::path& copy) { return std::ranges::count(found.unread, copy) > 0; },
+            fmt::format("no copy of job {}'s result in {} could be read", job, dir.string()));
+  pass_over([&](const fs::path& copy) { return fates.deleted.contains(copy); },
+            fmt::format("a folder in {} has a note that job {} was deleted, which may be out of date",
+                        dir.string(), job));
+  std::set<fs::path> confirmed;
+  for (const auto& [copy, life] : copies) {
+    if (!keeper::is_provisional(keeper_of(copy), copy.filename())) confirmed.insert(copy.filename());
   }
+  pass_over([&](const fs::path& copy) { return !confirmed.contains(copy.filename()); },
+            fmt::format("job {} was not done when these folders last heard of it", job));
+  const std::string names = list_names(copies, fates.set_aside);
+  // Only a receipt says which of two jobs is meant.
+  if (confirmed.size() > 1 && fates.receipt.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} has results of two jobs named {}; give the folder of one, or one of {}", dir.string(),
+                    job, names));
+  }
+  const auto is_another = [&](const auto& each) {
+    const auto& [file, life] = each;
+    if (life.empty() || fates.receipt.empty()) return fates.superseded.contains(file);
+    return life != fates.receipt;
+  };
+  if (is_plain && std::erase_if(copies, is_another) > 0 && !copies.empty())
+    remark("troth: this is {}, the last that was submitted through this folder, among {}\n",
+           list_names(copies, fates.set_aside), names);
+  std::erase_if(copies, [&](const auto& each) { return fates.set_aside.contains(each.first); });
+  if (copies.empty()) {
+    throw std::runtime_error(fmt::format(
+        "the cluster is not running, and {} knows no result of the last job named {}; one that is "
+        "or was set aside: {}",
+        dir.string(), job, names));
+  }
+  for (const auto& [copy, life] : copies) {
+    if (copy.filename() != copies.begin()->first.filename())
+      throw std::runtime_error(fmt::format("job {} has several results; give one of {}", job, names));
+  }
+  // Versions whose results name no life left no trace of a deletion.
+  const auto may_be_deleted = [&](const fs::path& copy) {
+    return copies.at(copy).empty() && !fates.standing.contains(copy);
+  };
+  pass_over(may_be_deleted,
+            fmt::format("an earlier version wrote job {}'s result, and may have deleted that job", job));
 }
 
 }  // namespace
@@ -220,7 +229,7 @@ std::optional<fs::path> folder_with_result(const fs::path& dir, const std::strin
 }
 
 std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
-                                                   const fs::path& out, const PastTest& has_one_past) {
+                                                   const fs::path& out) {
   Found found;
   collect(dir, deepest_copy, found);
   const keeper::JobName name(job);
@@ -235,66 +244,7 @@ std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const st
     if (twin && !keeper::life_of_result(*twin)) copies.erase(file);
   }
   if (copies.empty()) return std::nullopt;
-  Fates fates = fates_of(found, name, read_receipt(dir, job));
-  std::erase_if(copies, [&](const auto& each) { return fates.deleted.contains(each.first); });
-  if (copies.empty())
-    throw std::runtime_error(
-        fmt::format("the cluster is not running, and {} has only the result of a job {} that was deleted",
-                    dir.string(), job));
-  std::set<fs::path> confirmed;
-  for (const auto& [copy, life] : copies) {
-    if (!keeper::is_provisional(keeper_of(copy), copy.filename())) confirmed.insert(copy.filename());
-  }
-  std::erase_if(copies, [&](const auto& each) { return !confirmed.contains(each.first.filename()); });
-  if (copies.empty())
-    throw std::runtime_error(fmt::format(
-        "the cluster is not running, and job {} was not done when these folders last heard of it", job));
-  const std::string names = list_names(copies, fates.set_aside);
-  if (name.key != hash_of_copy(copies.begin()->first)) disown_outlived(found, has_one_past, fates);
-  const auto may_be_deleted_unnoted = [&] {
-    return name.key.empty() && copies.begin()->second.empty() && !fates.know_standing;
-  };
-  // A done job has two copies.
-  if (may_be_deleted_unnoted() && copies.size() == 1 && found.keepers.size() > 1) {
-    throw std::runtime_error(
-        fmt::format("{} has only one copy of job {}'s result, which an earlier version may have deleted "
-                    "while that machine "
-                    "was away; start the cluster, or give {}",
-                    dir.string(), job, names));
-  }
-  const auto is_another = [&](const auto& each) {
-    const auto& [file, life] = each;
-    if (life.empty() || fates.receipt.empty()) return fates.superseded.contains(file);
-    return life != fates.receipt;
-  };
-  // Only a receipt says which of two jobs is meant.
-  if (confirmed.size() > 1 && fates.receipt.empty()) {
-    throw std::runtime_error(
-        fmt::format("{} has results of two jobs named {}; give the folder of one, or one of {}", dir.string(),
-                    job, names));
-  }
-  if (name.key.empty() && std::erase_if(copies, is_another) > 0 && !copies.empty())
-    remark("troth: this is {}, the last that was submitted through this folder, among {}\n",
-           list_names(copies, fates.set_aside), names);
-  std::erase_if(copies, [&](const auto& each) {
-    return fates.disowned.contains(each.first) && name.key != hash_of_copy(each.first);
-  });
-  if (copies.empty()) {
-    throw std::runtime_error(
-        fmt::format("the cluster is not running, and {} has no result of the last job named {}; another's is "
-                    "set aside: {}",
-                    dir.string(), job, names));
-  }
-  for (const auto& [copy, life] : copies) {
-    if (copy.filename() != copies.begin()->first.filename())
-      throw std::runtime_error(fmt::format("job {} has several results; give one of {}", job, names));
-  }
-  if (may_be_deleted_unnoted() && newest_catalog_lacks(found, copies)) {
-    throw std::runtime_error(
-        fmt::format("the catalog in {} does not list job {}'s result, which an earlier version may have "
-                    "deleted; start the cluster, or give {}",
-                    dir.string(), job, names));
-  }
+  if (name.key.empty() || name.key != hash_of_copy(copies.begin()->first)) choose_result(found, dir, job);
   const auto fill = [&](const std::vector<keeper::Filling>& fillings) {
     for (const keeper::Filling& filling : fillings) fill_from_folders(found, name.id, filling);
   };

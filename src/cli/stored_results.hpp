@@ -17,15 +17,10 @@ namespace troth::cli {
 // One that has a copy of the job's result, and no credentials.
 [[nodiscard]] std::optional<fs::path> folder_with_result(const fs::path& dir, const std::string& job);
 
-// Whether a sound copy of a result is known to agree with every message and emitted file of its life,
-// and to rest on no other job.
-using PastTest = std::function<bool(const fs::path& copy)>;
-
 // Reads a sound copy of the job's result from below `dir`, and writes its files to `out`. None if there is no
-// copy. Those of jobs that any folder there knows to be deleted do not count. Throws if all are damaged or
-// provisional, or if `job` is an id and may mean another job. It may be ID@LIFE too.
+// copy. ID@HASH always reads one. An id or ID@LIFE does only if no folder there has heard anything against
+// it, and otherwise it throws, with the names to give. It throws too if every copy is damaged.
 [[nodiscard]] std::optional<keeper::Unpacked> read_stored_result(const fs::path& dir, const std::string& job,
-                                                                 const fs::path& out,
-                                                                 const PastTest& has_one_past);
+                                                                 const fs::path& out);
 
 }  // namespace troth::cli

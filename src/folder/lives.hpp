@@ -46,8 +46,6 @@ struct Deletions {
   // hash.
   Lives superseded;
   std::set<std::string> superseded_results;
-  std::set<std::string> awaited_results;  // those of them whose own jobs are unfinished again
-  std::set<std::string> remade_results;   // those that were, until their jobs were done with them
 
   // `result` is "" if the job has none. For what is set aside, `id` is its name, and `life` is "" if only
   // that result goes.
@@ -64,7 +62,7 @@ struct Deletions {
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
 TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, early_ids, upgrade, superseded,
-           superseded_results, awaited_results, remade_results)
+           superseded_results)
 
 // For a record that names no life.
 [[nodiscard]] std::string name_early_life(const JobRecord& job, const Deletions& deleted);

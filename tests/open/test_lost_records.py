@@ -29,17 +29,3 @@ class LostRecordTest(LostHoldersCase):
             self.troth("cancel", job)
         self.await_a_release()
         self.assertTrue(within(1, lambda: not self.kept(job)), "its inputs stay")
-
-    def test_a_folder_that_missed_a_restore_hides_no_result(self) -> None:
-        self.back_up_held_job()
-        self.troth("up", "--machines", 4)
-        self.troth("cancel", "a")
-        if TRIGGER:
-            self.troth("delete", "a")
-        self.troth("retire", "m3")
-        self.copy_backup_over()
-        self.troth("resume", "a")
-        self.converse(b"")
-        self.wait("a")
-        self.troth("down")
-        self.assertEqual(self.attempt("result", "--dir", self.dir, "a")[0], 0, "the result is called deleted")

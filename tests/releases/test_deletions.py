@@ -32,7 +32,8 @@ class LeftoverTest(test_releases.ReleasesTest):
             copy.with_name(f"gone.{digest}").write_bytes(content)
         for folder in (self.dir, *(copy.parents[2] for copy in copies)):
             self.assert_refused("may have deleted", "result", "--dir", folder, "gone")
-            for name in ("short", f"gone@{digest}"):
+            self.assert_refused("may have deleted", "result", "--dir", folder, "short")
+            for name in (copies[0].name.replace(".", "@"), f"gone@{digest}"):
                 self.assertEqual(self.succeed("result", "--dir", folder, name), TEXTS["short"] + "\n")
 
     def test_its_result_is_not_read_from_a_stopped_machine(self) -> None:

@@ -254,7 +254,8 @@ class ReleasesTest(ReleaseCase):
         eventually("it has heard what stands", (self.folder("m0") / "standing").exists)
         self.troth("down")
         self.assert_refused("was deleted", "result", "--dir", self.dir, "gone")
-        for job in ("short", "theirs"):
+        self.assert_refused("may have deleted", "result", "--dir", self.dir, "theirs")
+        for job in ("short", next(stranger.glob("kept/*/*")).name.replace(".", "@")):
             self.assertEqual(self.troth("result", job), TEXTS["short"] + "\n")
 
     def test_a_result_whose_deletion_an_earlier_version_did_not_record_is_set_aside(self) -> None:

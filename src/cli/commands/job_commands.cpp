@@ -130,7 +130,7 @@ keeper::Unpacked obtain_result(const JobCommandOptions& options, const fs::path&
     const fs::path& dir = options.where.dir;
     if (dynamic_cast<const NotRunning*>(&error) != nullptr ||
         !security::Credentials::exist_in(dir / keeper::credentials_folder)) {
-      const auto read = options.with_emitted ? read_stored_job : read_result_alone;
+      const auto read = options.with_emitted ? read_stored_job : read_stored_result;
       if (auto stored = read(dir, options.job, out)) return std::move(*stored);
     } else if (const std::optional<fs::path> kept = folder_with_result(dir, options.job)) {
       throw std::runtime_error(

@@ -102,25 +102,53 @@ class RemadeTest(PastCase):
             self.troth("up")
 
 
-class CancelTest(PastCase):
-    def test_cancelling_a_job_that_has_made_its_result_again_deletes_none(self) -> None:
-        self.up(3)
+class WaitingCase(PastCase):
+    def wait_for_room(self) -> str:
+        """Returns the result's hash."""
         (shared := self.scratch / "shared").mkdir()
         self.troth("submit", "--id", "a", "--out", shared, "--", PEN_PAL, "echo")
         self.troth("hold", "a")
-        self.back_up("m0", "m1", "m2")
+        self.back_up(*self.names())
         self.troth("up")
         self.troth("resume", "a")
         self.converse(b"monday", b"")
-        name = f"a@{self.wait('a')['result_blob']['hash']}"
+        digest: str = self.wait("a")["result_blob"]["hash"]
         self.copy_backup_over()
-        self.await_set_aside(name)
+        self.await_set_aside(f"a@{digest}")
         shell(f"mount -t tmpfs -o mode=700,size=4k full {shared}")
         self.addCleanup(shell, f"umount --lazy {shared}")
         (shared / "other").write_bytes(bytes(4096))
         self.troth("resume", "a")
         self.converse(b"monday", b"")
         eventually("it waits for room", lambda: "No space" in self.job("a")["waiting"])
+        return digest
+
+
+class CancelTest(WaitingCase):
+    def test_a_cancel_hides_no_result_whose_holders_are_down(self) -> None:
+        self.up(4)
+        voters = self.settle()["catalog"]["holders"]
+        (away,) = set(self.names()) - set(voters)
+        digest = self.wait_for_room()
+        self.troth("cancel", "a")
+        self.troth("down")
+        copies = list(self.dir.glob(f"machines/*/kept/*/a.{digest}"))
+        shutil.copy(copies[0], self.scratch)
+        for copy in copies:
+            copy.unlink()
+        (folder := self.folder(away) / "kept/node0").mkdir(parents=True, exist_ok=True)
+        shutil.copy(self.scratch / copies[0].name, folder)
+        (self.folder(away) / "provisional-results" / copies[0].name).unlink(missing_ok=True)
+        self.start_keepers(*voters)
+        eventually("the machine is down", lambda: self.machine(away)["state"] == "down")
+        self.await_a_release()
+        self.troth("cancel", "a")
+        self.troth("down")
+        self.assertEqual(self.troth("result", f"a@{digest}", "--out", self.out), "1\n")
+
+    def test_cancelling_a_job_that_has_made_its_result_again_deletes_none(self) -> None:
+        self.up(3)
+        name = f"a@{self.wait_for_room()}"
         self.troth("cancel", "a")
         self.troth("down")
         self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")

@@ -25,13 +25,17 @@ class EarlierReleaseTest(EnvoyCase):
         self.assert_refused("was not replaced", "result", "--dir", self.dir, head["job"])
         self.assertEqual(survey.read_text(), "the only copy")
 
-    def test_a_lone_copy_from_before_deletions_were_noted_is_read_only_by_its_own_name(self) -> None:
+    def test_a_result_from_before_deletions_were_noted_is_read_only_by_its_own_name(self) -> None:
         gone, left = (file for file in self.unpack_kept_files("0.2.0/3.tar.xz")
                       if file.stem == "short" and file.read_bytes().startswith(b'{"files"'))
-        text = self.troth("result", "short")
-        gone.unlink()
-        self.assert_refused("may have deleted", "result", "--dir", self.dir, "short")
-        self.assertEqual(self.troth("result", left.name.replace(".", "@")), text)
+        name = left.name.replace(".", "@")
+        text = self.troth("result", name)
+        self.assert_refused(f"may have deleted that job; start the cluster, or give {name}",
+                            "result", "--dir", self.dir, "short")
+        gone.unlink()  # as its deletion does while the other holder is away
+        for folder in (self.dir, left.parents[2]):
+            self.assert_refused("may have deleted", "result", "--dir", folder, "short")
+            self.assertEqual(self.succeed("result", "--dir", folder, name), text)
 
     def test_an_annex_is_noted_under_a_life_that_began_before_no_other(self) -> None:
         self.up(2)

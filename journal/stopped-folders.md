@@ -1,0 +1,24 @@
+# Stopped folders say only what they can know
+
+**The problem.** `troth result` reads keepers' folders when no cluster runs. It tried to work out what the catalog would have said, and each way of doing so had a case that it got wrong.
+
+| It judged | By | Wrong when |
+|---|---|---|
+| Whether 0.2.0 had deleted a result | The number of copies, and the newest catalog in the folders | The one folder was away for the deletion. It has the same bytes in both histories, and gave a deleted job's result. |
+| The same, after an upgrade | Whether any folder had a list of standing results | That folder was another cluster's |
+| Whether a set-aside result was still its job's | Comparing it with every letter in the folders | An earlier release's result does not say that it read another job's, which may have ended otherwise since (read, not run) |
+| Whether a job was deleted | Any folder's note | A restore had undone the deletion, or a `cancel` had noted the same bytes. The message said "was deleted", and no name read the file. A user might then wipe the folders. |
+
+| Option | |
+|---|---|
+| Mend each judgement | The first cannot be mended, and the third had been three times |
+| Give nothing without a cluster | The folders may be all that is left |
+| **Refuse the doubtful name, and always honour the hash** | Chosen. `ID@HASH` names bytes and not a job, so no news can make it wrong. Every refusal prints it. |
+
+A note of a deletion is now reported as a note. The emitted files that a result names are read with it, whatever the notes say.
+The reader of stopped catalogs went, with the comparison of letters and the two lists in the folders' notes that served it.
+
+**Cost.** One more command, with the printed name, for a result of 0.2.0 or earlier whose cluster has not run since, for a set-aside result whose job is unfinished again,
+and for one that was made again while a holder was away. A deleted result can be read by its hash for as long as a copy is on a disk, as it could with `cat`.
+
+**Tests.** tests/cluster/account/test_stopped_pasts.py, `test_a_cancel_hides_no_result_whose_holders_are_down`, and `test_a_result_from_before_deletions_were_noted_is_read_only_by_its_own_name`.
