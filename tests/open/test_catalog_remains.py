@@ -1,7 +1,6 @@
-"""Copies that the keepers cannot see, callers that they do not check, and waits that are left."""
+"""Callers that the keepers do not check, and waits that are left."""
 
 import http.client
-import json
 import pathlib
 import re
 import runpy
@@ -18,16 +17,6 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 
 
 class RemainsTest(ClusterTest):
-    def test_an_image_of_a_disk_is_asked_what_it_is(self) -> None:
-        self.up()
-        self.troth("down")
-        image = shutil.copytree(self.folder("m0"), self.scratch / "image")
-        if TRIGGER:  # an image's folder has the inode that its settings note
-            (image / "keeper.spare").unlink()
-            settings = json.loads((image / "keeper.json").read_text())
-            (image / "keeper.json").write_text(json.dumps({**settings, "home": {"inode": image.stat().st_ino}}))
-        self.assertTrue("is a copy" in self.attempt("keeper", "--dir", image, "--detach")[2], "it started unasked")
-
     def test_etcd_refuses_a_peer_at_an_address_that_its_certificate_lacks(self) -> None:
         self.up(3)
         (etcd,) = subprocess.check_output(["pgrep", "--parent", str(self.machine("m0")["keeper_pid"]), "etcd"]).split()

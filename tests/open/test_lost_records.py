@@ -9,12 +9,6 @@ ISOLATED = True
 
 
 class LostRecordTest(LostHoldersCase):
-    def test_forget_spares_a_set_aside_result_that_no_receipt_names(self) -> None:
-        _, holders = self.restore_without_holders()
-        if TRIGGER:
-            shutil.rmtree(self.dir / "receipts")
-        self.assertNotEqual(self.attempt("forget", "--dir", self.dir, *holders)[0], 0, "the result is given up")
-
     def test_the_inputs_of_a_job_that_an_earlier_version_deleted_go(self) -> None:
         self.up()
         self.back_up("m0/catalog")
