@@ -15,7 +15,7 @@
 #include <string>
 #include <vector>
 
-#include "catalog/store.hpp"
+#include "catalog/access.hpp"
 #include "security/credentials.hpp"
 
 namespace troth::catalog {
@@ -81,24 +81,8 @@ struct Options {
   std::function<std::vector<Write>(const std::vector<Record>&, std::uint64_t era)> tidy;
 };
 
-// For `troth status`.
 // Asks every other machine for its news(), now. None if one of them does not answer.
 using Canvass = std::function<std::optional<std::vector<std::string>>()>;
-
-struct Health {
-  std::string backend;                 // "file", "mirror", "etcd", "site etcd", or "" before it is known
-  std::vector<std::string> holders;    // the machines that have the records
-  std::string problem;                 // "" or a sentence, such as which machine's disk is awaited
-  std::vector<std::string> restarted;  // those holders that do not serve, and are about to be replaced
-  bool healing = false;                // there are some, or a machine is about to join or leave the holders
-  std::uint64_t era = 0;               // see layout.hpp
-};
-
-// A machine that should hold the catalog in another's place.
-struct Move {
-  std::string joins;
-  std::string leaves;
-};
 
 // Names the last era that a service's folder knows of, or is "". No other catalog has an era of that name,
 // and a later era's sorts after it.
@@ -107,18 +91,18 @@ struct Move {
 
 // Every method may be called from any thread. Only those of the stores, give_up_on() and note_forgotten()
 // wait.
-class Service {
+class Service final : public Access {
  public:
   // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.
   Service(const security::Credentials& credentials, Options options);
 
   // Calls stop(). No call may still be running.
-  ~Service();
+  ~Service() override;
 
   Service(const Service&) = delete;
   Service& operator=(const Service&) = delete;
 
-  [[nodiscard]] Store& store();
+  [[nodiscard]] Store& store() override;
   // The same, but a site's etcd answers here even if it has lost writes that this machine knows of.
   [[nodiscard]] Store& unchecked_store();
 
@@ -138,9 +122,9 @@ class Service {
   // This machine will soon stop. It takes no new seat, and gives up the one that it has if others can go on.
   void begin_leaving();
   // How much longer than usual a silent member is kept.
-  void set_allowance(Timeout allowance);
+  void set_allowance(Timeout allowance) override;
   // Where this service believes the catalog to be, in a form for another's hear(). Old news is harmless.
-  [[nodiscard]] std::string news() const;
+  [[nodiscard]] std::string news() const override;
   void hear(const std::string& news);
 
   // It is made once the first holder and the newcomer have both been told, and while all holders work.
@@ -149,7 +133,7 @@ class Service {
   // That is done once the first holder has been told, and while all holders work.
   void end_era(std::uint64_t era);
 
-  [[nodiscard]] Health health() const;
+  [[nodiscard]] Health health() const override;
   // Whether `machine` is one of Health::holders, and had that contact() when it became one.
   [[nodiscard]] bool has_holder(const std::string& machine, const std::string& contact) const;
   // What this machine's disk has under that prefix, however old, as far as it can be read.

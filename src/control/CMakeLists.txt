@@ -8,4 +8,6 @@ set_source_files_properties(files.cpp PROPERTIES COMPILE_OPTIONS -O3)
 if(TROTH_SHAKE_SEED)
   set_source_files_properties(loop.cpp PROPERTIES COMPILE_DEFINITIONS TROTH_SHAKE_SEED=${TROTH_SHAKE_SEED})
 endif()
-troth_batch(troth_control)
+target_sources(troth_control PRIVATE loop_helpers.cpp)
+# sim_keeper links its own in place of these two, so each must be an object by itself.
+troth_batch(troth_control EXCEPT "^(caller|loop).cpp")

@@ -12,6 +12,9 @@ class Caller {
  public:
   // Each idle connection holds a thread of the other side, for up to `idle_limit`.
   explicit Caller(Tls tls, Duration idle_limit = std::chrono::seconds(3));
+  // For sim_keeper, which links its own in place of caller.cpp.
+  struct State;
+  explicit Caller(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
   // Throws as Connection::call() does. Requires: it does no harm if the request arrives twice.
   Json call(const std::string& address, const std::string& type, const Json& request = Json::object(),
@@ -28,7 +31,6 @@ class Caller {
   void prune() const;
 
  private:
-  struct State;
   std::shared_ptr<State> state_;
 };
 

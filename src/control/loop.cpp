@@ -1,7 +1,5 @@
 #include "control/loop.hpp"
 
-#include <fmt/chrono.h>
-
 #include <boost/asio.hpp>
 #include <random>
 #include <thread>
@@ -51,12 +49,10 @@ void await_ready(const std::shared_ptr<Watch>& watch) {
 
 }  // namespace
 
+Instant now() { return std::chrono::steady_clock::now(); }
+
 double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
-std::string log_time(std::int64_t unix_milliseconds) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_milliseconds / 1000), unix_milliseconds % 1000);
 }
 
 void log_line(const std::string& text) {
@@ -75,14 +71,6 @@ void flush_log() {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
-void run_logged(const Action& work) {
-  try {
-    work();
-  } catch (const std::exception& error) {
-    log_line(error.what());
-  }
-}
-
 void in_background(Action work) {
   auto kept = std::make_unique<Action>(std::move(work));
   try {
@@ -95,6 +83,14 @@ void in_background(Action work) {
     loop->after(std::chrono::milliseconds(50),
                 [work = std::move(*kept)]() mutable { in_background(std::move(work)); });
   }
+}
+
+void sleep_for(Duration time) { std::this_thread::sleep_for(time); }
+
+void Condition::notify_all() { real_.notify_all(); }
+
+void Condition::wait_until(std::unique_lock<std::mutex>& lock, Instant deadline) {
+  real_.wait_until(lock, deadline);
 }
 
 struct Loop::State {
@@ -133,48 +129,6 @@ void Loop::after(Duration delay, Action action) {
 
 void Loop::watch(Descriptor descriptor, std::function<bool(int)> on_ready) {
   await_ready(std::make_shared<Watch>(Watch{{state_->io, descriptor.release()}, std::move(on_ready)}));
-}
-
-void Deferred::request(Duration delay) {
-  if (std::exchange(state_->pending, true)) return;
-  const Action run = [weak = std::weak_ptr(state_)] {
-    if (const auto state = weak.lock()) {
-      state->pending = false;
-      state->action();
-    }
-  };
-  if (delay == Duration()) return loop_.post(run);
-  loop_.after(delay, run);
-}
-
-SerialQueue::SerialQueue() : queue_(std::make_shared<Queue>()) {}
-
-void SerialQueue::start() {
-  in_background([queue = queue_] {
-    for (;;) {
-      std::unique_lock lock(queue->mutex);
-      queue->changed.wait(lock, [&] { return queue->closed || !queue->actions.empty(); });
-      if (queue->closed) return;
-      const Action action = std::move(queue->actions.front());
-      queue->actions.pop_front();
-      lock.unlock();
-      run_logged(action);
-    }
-  });
-}
-
-SerialQueue::~SerialQueue() {
-  const std::lock_guard lock(queue_->mutex);
-  queue_->closed = true;
-  queue_->changed.notify_one();
-}
-
-void SerialQueue::post(Action action) {
-  const std::lock_guard lock(queue_->mutex);
-  if (!started_) start();
-  started_ = true;
-  queue_->actions.push_back(std::move(action));
-  queue_->changed.notify_one();
 }
 
 }  // namespace troth::keeper

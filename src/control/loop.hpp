@@ -2,6 +2,8 @@
 // peer: such work runs on other threads and posts its outcome back.
 //
 // A keeper ends by exiting, so whatever lives as long as the keeper may be used from any thread it starts.
+//
+// loop.cpp has all of this that touches a real clock or thread, and sim_keeper links its own in its place.
 #pragma once
 
 #include <condition_variable>
@@ -27,13 +29,29 @@ void log_line(const std::string& text);
 // Waits a moment for those lines to be written, before the process exits.
 void flush_log();
 
-[[nodiscard]] inline Instant now() { return std::chrono::steady_clock::now(); }
+[[nodiscard]] Instant now();
 [[nodiscard]] double unix_seconds();
 
 // These run `work`, the second on a new thread, and log what it throws. While the system has no thread to
 // give, the work waits, if a Loop runs.
 void run_logged(const Action& work);
 void in_background(Action work);
+// Never for the loop's thread.
+void sleep_for(Duration time);
+
+// A condition variable that follows now().
+class Condition {
+ public:
+  void notify_all();
+  // It may return sooner, for no reason.
+  void wait_until(std::unique_lock<std::mutex>& lock, Instant deadline);
+  void wait_for(std::unique_lock<std::mutex>& lock, Duration longest, const std::function<bool()>& holds) {
+    for (const Instant deadline = now() + longest; !holds() && now() < deadline;) wait_until(lock, deadline);
+  }
+
+ private:
+  std::condition_variable real_;
+};
 
 class Loop {
  public:

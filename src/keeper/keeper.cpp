@@ -18,6 +18,8 @@
 #include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
+#include "keeper/membership/link_check.hpp"
+#include "keeper/membership/probe.hpp"
 #include "keeper/membership/recall.hpp"
 #include "keeper/notice.hpp"
 #include "keeper/requests/requests.hpp"
@@ -46,6 +48,22 @@ bool should_found(const Machine& machine) {
   });
 }
 
+Host host_of(Machine& machine) {
+  return {.self = machine.self,
+          .config = machine.config,
+          .caller = machine.caller,
+          .loop = machine.loop,
+          .leaves = machine.leaves,
+          .abstaining = machine.abstaining,
+          .cluster = [&machine] { return machine.identity.id(); },
+          .probe = std::bind_front(probe, machine.tls),
+          .try_link = std::bind_front(try_link, std::cref(machine)),
+          .download =
+              [&machine](const std::string& address, const Blob& blob, const Sink& sink) {
+                return download(*machine.caller.connect(address, usual_timeout), blob, sink);
+              }};
+}
+
 catalog::Options catalog_options(Machine& machine, bool founder) {
   const Config& config = machine.config;
   const catalog::Start otherwise = machine.joins_others() ? catalog::Start::join : catalog::Start::resume;
@@ -66,7 +84,8 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
       .log = [](const std::string& line) { log_line("catalog: " + line); },
       .objection =
           [&machine](const std::vector<catalog::Record>& records, const Names& lost) {
-            return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost, machine);
+            return Coordinator::objection_to_forgetting(Coordinator::parse(records), lost, host_of(machine),
+                                                        *machine.receipts.load());
           },
       .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); },
       .erasable = std::string(job_prefix),
@@ -275,7 +294,7 @@ class Keeper {
     std::once_flag once;
     machine_.loop.ask([&] {
       coordinator_ =
-          std::make_unique<Coordinator>(machine_, tree_, catalog_, leadership, std::move(stored),
+          std::make_unique<Coordinator>(host_, tree_, catalog_, leadership, std::move(stored),
                                         [&] { std::call_once(once, [&] { deposed.set_value(); }); });
     });
     deposed.get_future().wait();
@@ -283,6 +302,7 @@ class Keeper {
   }
 
   Machine& machine_;
+  const Host host_ = host_of(machine_);
   catalog::Service catalog_;
   Tree tree_;
   Supervisor supervisor_;

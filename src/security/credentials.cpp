@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <openssl/rand.h>
 #include <sys/statvfs.h>
 
 #include <array>
@@ -293,14 +292,6 @@ CertificateFiles Credentials::issue(const std::string& address, const fs::path& 
   replace_whole_file(files.certificate, issued.certificate);
   replace_whole_file(files.key, issued.key);
   return files;
-}
-
-std::string random_hex(std::size_t bytes) {
-  std::vector<unsigned char> random(bytes);
-  if (RAND_bytes(random.data(), static_cast<int>(bytes)) != 1) {
-    throw std::runtime_error("the system's random generator failed");
-  }
-  return fmt::format("{:02x}", fmt::join(random, ""));
 }
 
 }  // namespace troth::security

@@ -96,7 +96,7 @@ std::string Coordinator::digest_of(const Stored& stored) {
 }
 
 std::string Coordinator::objection_to_forgetting(const Stored& stored, const Names& machines,
-                                                 Machine& asker) {
+                                                 const Host& asker, const Json& receipts) {
   Account account = stalled_account(stored, stored.inventory, stored.members, machines, asker);
   Lives known;
   for (const JobRecord& job : stored.jobs) known.add(job.life);
@@ -107,11 +107,11 @@ std::string Coordinator::objection_to_forgetting(const Stored& stored, const Nam
   }
   Names unheard = machines;
   if (!stored.members.is_null()) std::erase(unheard, stored.members.value("departing", ""));
-  list_missed_jobs(*asker.receipts.load(), std::move(traces), known, stored.deleted, unheard, account);
+  list_missed_jobs(receipts, std::move(traces), known, stored.deleted, unheard, account);
   return account.describe_loss();
 }
 
-Coordinator::Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog,
+Coordinator::Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& catalog,
                          const catalog::Record& leadership, Stored stored, Action on_deposed)
     : advancer_(machine.loop, [this] { advance(); }),
       ledger_(machine.loop, catalog.store(), leadership, on_deposed),
@@ -238,7 +238,7 @@ void Coordinator::name_deputies() {
   deputies_version_ = roster_.version();
   const bool any_may_stand = leadership_.machine.uses_site_etcd() || roster_.entries().size() < crowd_size;
   Names deputies = any_may_stand ? roster_.up(true) : Names();
-  deputies.resize(std::min(deputies.size(), Tree::fan_out));
+  deputies.resize(std::min(deputies.size(), TreeRoot::fan_out));
   if (!leadership_.machine.uses_site_etcd())
     std::ranges::copy(leadership_.catalog.health().holders, std::back_inserter(deputies));
   leadership_.tree.set_deputies(deputies);

@@ -28,10 +28,10 @@ class Coordinator {
   // Why forgetting `machines` would lose something, as far as records and the other machines' folders show;
   // or "". For any thread.
   [[nodiscard]] static std::string objection_to_forgetting(const Stored& stored, const Names& machines,
-                                                           Machine& asker);
+                                                           const Host& asker, const Json& receipts);
 
-  Coordinator(Machine& machine, Tree& tree, catalog::Service& catalog, const catalog::Record& leadership,
-              Stored stored, Action on_deposed);
+  Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& catalog,
+              const catalog::Record& leadership, Stored stored, Action on_deposed);
   ~Coordinator();
   Coordinator(const Coordinator&) = delete;
   Coordinator& operator=(const Coordinator&) = delete;

@@ -1,7 +1,8 @@
 // What the parts of a coordinator share, for one term.
 #pragma once
 
-#include "catalog/service.hpp"
+#include "catalog/access.hpp"
+#include "folder/blob_store.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/shared_disk.hpp"
 #include "keeper/coordinator/files/copy_rota.hpp"
@@ -23,9 +24,9 @@ struct Sighting {
 };
 
 struct Leadership {
-  Machine& machine;
-  Tree& tree;
-  catalog::Service& catalog;
+  const Host& machine;
+  TreeRoot& tree;
+  catalog::Access& catalog;
   Ledger& ledger;
   Roster& roster;
   Action wake;  // has the coordinator look at everything again

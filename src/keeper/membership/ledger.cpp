@@ -21,7 +21,7 @@ struct Ledger::State {
   catalog::Store& store;
   catalog::Record leadership;
   std::mutex mutex;
-  std::condition_variable changed;
+  Condition changed;
   std::deque<Pending> queue;
   std::atomic<bool> closed = false;
   std::atomic<Instant> asked_at = Instant::max();
@@ -58,7 +58,7 @@ struct Ledger::State {
     if (!batch.callbacks.empty()) batch.writes[leader_key] = leadership.value;
     for (const auto& [key, value] : batch.writes) transaction.writes.push_back({key, value});
     bool may_have_landed = false;
-    for (asked_at = now(); !closed; std::this_thread::sleep_for(10ms)) {
+    for (asked_at = now(); !closed; sleep_for(10ms)) {
       if (!transaction.writes.empty()) {
         transaction.conditions = {{leader_key, leadership.version}};
         const catalog::Outcome outcome = store.commit(transaction, 2s);
@@ -99,13 +99,13 @@ Ledger::Ledger(Loop& loop, catalog::Store& store, catalog::Record leadership, Ac
 Ledger::~Ledger() {
   const std::lock_guard lock(state_->mutex);
   state_->closed = true;
-  state_->changed.notify_one();
+  state_->changed.notify_all();
 }
 
 void Ledger::write(std::string key, std::optional<std::string> value, Action then) {
   const std::lock_guard lock(state_->mutex);
   state_->queue.push_back({{std::move(key), std::move(value)}, lifetime_.bind(std::move(then))});
-  state_->changed.notify_one();
+  state_->changed.notify_all();
 }
 
 void Ledger::confirm(Action then) { write(leader_key, std::nullopt, std::move(then)); }

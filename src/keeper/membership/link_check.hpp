@@ -5,23 +5,9 @@
 #pragma once
 
 #include "keeper/machine.hpp"
+#include "keeper/membership/link_state.hpp"
 
 namespace troth::keeper {
-
-enum class LinkState {
-  sound,
-  broken,  // it loses many packets, or the other keeper is silent
-  thin,    // it carries no more than a few megabits a second
-  absent,  // no keeper of this cluster is there
-};
-
-// Every check opens a connection and exchanges a few kilobytes. This says when it times a megabyte too.
-enum class Scrutiny {
-  brief,     // never
-  routine,   // if those were slow, or lost a packet
-  thorough,  // always
-  strict,    // always, and other traffic is no excuse
-};
 
 // From this keeper to the other. A failure of our own, such as a lack of descriptors, throws.
 [[nodiscard]] LinkState try_link(const Machine& machine, const std::string& address, Timeout timeout,

@@ -513,9 +513,9 @@ void Tree::tick() {
   send_pulse();
 }
 
-Tally Tree::last_total(const std::string& job) const {
+Tally Tree::last_total(const std::string& token) const {
   Tally tally;
-  if (const auto total = totals_.find(job); total != totals_.end()) {
+  if (const auto total = totals_.find(token); total != totals_.end()) {
     std::tie(tally.attempt, tally.tasks, tally.cpu_seconds, tally.network_bytes) = total->second;
   }
   return tally;

@@ -13,6 +13,7 @@
 #include "control/policy.hpp"
 #include "keeper/machine.hpp"
 #include "keeper/membership/audiences.hpp"
+#include "keeper/membership/tree_root.hpp"
 
 namespace troth::keeper {
 
@@ -20,32 +21,8 @@ inline constexpr const char* other_version_problem =
     "the cluster runs another version of Troth; give every machine the same, and if that is the newer, run "
     "`troth down` first";
 
-// In a cluster of this size, a keeper that holds no part of the catalog seldom stands for election.
-inline constexpr std::size_t crowd_size = 12;
-
-using NamedAddresses = std::vector<std::pair<std::string, std::string>>;
-
-// How the link to a machine was lost.
-enum class Loss { closed, silent, indirect };
-
-struct Absence {
-  Loss loss = Loss::closed;
-  double quiet_seconds = 0;  // since the last word over that link
-};
-TROTH_JSON(Absence, loss, quiet_seconds)
-
-class Tree {
+class Tree final : public TreeRoot {
  public:
-  static constexpr std::size_t fan_out = 32;
-
-  // What the coordinator hears, while this keeper is the root.
-  struct Root {
-    std::function<void(const Report&)> on_report;
-    std::function<void(const std::string& machine, Absence)> on_gone;
-    std::function<void(const std::string& machine)> on_late;  // it may soon be gone
-    Action on_tallies;
-  };
-
   Tree(Machine& machine, std::function<void(const Names& changed_keys)> on_board);
 
   // From a server thread: answers an "attach", and serves the child until it goes.
@@ -53,14 +30,11 @@ class Tree {
   // From any thread: follows a parent that has accepted this keeper, and returns when it is lost.
   Loss follow_parent(const std::shared_ptr<Connection>& connection);
 
-  // `board` replaces the last coordinator's.
-  void lead(std::uint64_t term, const Json& board, Root root);
-  void resign();
-  // Null erases it. An entry of a job goes to the "machines" that it names, and requires that the job has an
-  // order.
-  void publish(const std::string& key, Json value);
-  void set_deputies(const Names& machines);  // see Audiences
-  void set_ailing(bool ailing) { pulse_.ailing = ailing; }
+  void lead(std::uint64_t term, const Json& board, Root root) override;
+  void resign() override;
+  void publish(const std::string& key, Json value) override;
+  void set_deputies(const Names& machines) override;
+  void set_ailing(bool ailing) override { pulse_.ailing = ailing; }
   void leave_parent();
 
   void set_report(const Report& report);
@@ -78,31 +52,29 @@ class Tree {
   void tell(const std::string& machine, const Json& aside) const;
 
   [[nodiscard]] const Json& board() const { return board_; }  // the common one
-  [[nodiscard]] const Json* find(const std::string& key) const;
-  [[nodiscard]] Presence presence_of(const std::string& machine) const;
+  [[nodiscard]] const Json* find(const std::string& key) const override;
+  [[nodiscard]] Presence presence_of(const std::string& machine) const override;
   [[nodiscard]] bool is_down(const std::string& address) const;
   // Of the machines that are listed with that address.
   [[nodiscard]] std::set<std::string> states_at(const std::string& address) const;
-  [[nodiscard]] bool reaches(const std::string& machine) const { return entries_.contains(machine); }
+  [[nodiscard]] bool reaches(const std::string& machine) const override { return entries_.contains(machine); }
   [[nodiscard]] Names machines_through(const std::string& child) const;
-  [[nodiscard]] Stamp version() const { return version_; }
-  [[nodiscard]] Tallies tallies() const;
-  // The whole cluster's tally for a job, as the coordinator last told its deputies.
-  [[nodiscard]] Tally last_total(const std::string& job) const;
+  [[nodiscard]] Stamp version() const override { return version_; }
+  [[nodiscard]] Tallies tallies() const override;
+  [[nodiscard]] Tally last_total(const std::string& token) const override;
   [[nodiscard]] bool rooted() const { return !pulse_.path.empty(); }
   [[nodiscard]] bool hears_coordinator() const;
   // Whether this keeper is below a relay, in a cluster that needs relays.
   [[nodiscard]] bool is_remote() const { return pulse_.path.size() > 2 && members_ > fan_out; }
-  [[nodiscard]] std::size_t members() const { return members_; }
+  [[nodiscard]] std::size_t members() const override { return members_; }
   // A cluster that is forming has the allowance of the size that it is meant to reach.
-  [[nodiscard]] Timeout allowance() const {
+  [[nodiscard]] Timeout allowance() const override {
     return allowance_for(std::max<std::size_t>(members_, machine_.config.founding_machines));
   }
-  [[nodiscard]] std::string last_coordinator() const {
+  [[nodiscard]] std::string last_coordinator() const override {
     return last_rooted_pulse_.path.empty() ? "" : last_rooted_pulse_.path.front();
   }
-  // When that one was last heard, by the Unix clock; 0 if never.
-  [[nodiscard]] double rooted_at() const { return rooted_at_; }
+  [[nodiscard]] double rooted_at() const override { return rooted_at_; }
   // The coordinator says that it cannot reach the catalog.
   [[nodiscard]] bool ailing() const { return rooted() && pulse_.ailing; }
 

@@ -1,6 +1,7 @@
 // What the command and the dashboard ask of a cluster. The coordinator answers most of it.
 #pragma once
 
+#include "catalog/service.hpp"
 #include "keeper/coordinator/coordinator.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
 #include "keeper/monitor/why_query.hpp"

@@ -279,7 +279,7 @@ void Job::shelter_checkpoint() {
   for (const std::string& name : sources) spared.erase(name);
   sources.insert(sources.end(), spared.begin(), spared.end());
   // Those that replace a holder are others at each try, and for each job.
-  std::ranges::shuffle(staying, std::minstd_rand(std::random_device()()));
+  std::ranges::shuffle(staying, std::minstd_rand(std::stoul(security::random_hex(4), nullptr, 16)));
   Names targets =
       choose_machines(checkpointed_on_, staying, std::max<std::size_t>(checkpointed_on_.size(), 2));
   const std::string& label = roster.find(targets.front())->report.member.failure_domain;

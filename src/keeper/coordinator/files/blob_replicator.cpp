@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <future>
 #include <numeric>
+
+#include "control/side_work.hpp"
 
 namespace troth::keeper {
 
@@ -336,7 +337,7 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
   const auto keep_on = [&](const Candidate& candidate) {
     return caller.call(candidate.member.address, "keep", request, call_timeout);
   };
-  std::future<Json> second_answer;
+  std::unique_ptr<SideWork> second_answer;
   for (std::size_t turn = 0; turn < order.size() && !progress.abandoned; ++turn) {
     const Candidate& candidate = progress.candidates[progress.asking = order[turn]];
     if (!holders.empty() && turn < progress.candidates.size() &&
@@ -361,9 +362,9 @@ BlobReplicator::Outcome BlobReplicator::place(const Caller& caller, Try& progres
         continue;
       }
       if (turn == 0 && may_keep_together(caller, progress, wanted))
-        second_answer = std::async(std::launch::async, keep_on, progress.candidates[1]);
-      const Json answer =
-          order[turn] == 1 && second_answer.valid() ? second_answer.get() : keep_on(candidate);
+        second_answer = std::make_unique<SideWork>([&] { return keep_on(progress.candidates[1]); });
+      const Json answer = order[turn] == 1 && second_answer ? std::exchange(second_answer, nullptr)->get()
+                                                            : keep_on(candidate);
       if (auto missing = answer.value("missing", std::set<std::string>());
           !missing.empty() && (outcome.missing.empty() || missing.size() < outcome.missing.size()))
         outcome.missing = std::move(missing);

@@ -23,8 +23,8 @@ Duration delivery_patience(std::uint64_t bytes, std::uint64_t files, unsigned ov
 
 }  // namespace
 
-std::string name_of_copy(const Machine& machine) {
-  const std::string id = machine.identity.id();
+std::string name_of_copy(const Host& machine) {
+  const std::string id = machine.cluster();
   return id.substr(0, id.find('.') + 1);
 }
 

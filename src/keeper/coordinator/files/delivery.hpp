@@ -12,7 +12,7 @@
 namespace troth::keeper {
 
 // What `troth up --copy` last put before this cluster's id, or "".
-[[nodiscard]] std::string name_of_copy(const Machine& machine);
+[[nodiscard]] std::string name_of_copy(const Host& machine);
 
 class Delivery {
  public:

@@ -33,12 +33,10 @@ std::optional<std::string> FoundResult::objection(const std::vector<Copy>& copie
 
 void FoundResult::read(const std::vector<Copy>& copies, const std::string& sources) {
   const std::string& holder = copies.at(tries_++ % copies.size()).machine;
-  const auto read_head = [sources, caller = leadership_.machine.caller, blob = result_.blob,
+  const auto read_head = [sources, download = leadership_.machine.download, blob = result_.blob,
                           address = leadership_.roster.find(holder)->report.member.address] {
     ResultReader reader(std::nullopt);
-    if (!download(*caller.connect(address, usual_timeout), blob,
-                  std::bind_front(&ResultReader::append, &reader)))
-      throw NoCopy(blob.hash);
+    if (!download(address, blob, std::bind_front(&ResultReader::append, &reader))) throw NoCopy(blob.hash);
     const Unpacked head = reader.publish({});
     return std::pair(head.mail, head.sources == sources);
   };

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 
-#include "control/thread_group.hpp"
+#include "control/side_work.hpp"
 
 namespace troth::keeper {
 
@@ -25,9 +26,13 @@ void for_each_at_once(std::size_t count, const std::function<Action(std::size_t)
       conclude();
     }
   };
-  ThreadGroup helpers;
-  for (std::size_t helper = 1; helper < std::min(count, most_shelter_calls); ++helper)
-    helpers.start(take_turns);
+  std::list<SideWork> helpers;
+  for (std::size_t helper = 1; helper < std::min(count, most_shelter_calls); ++helper) {
+    helpers.emplace_back([&] {
+      run_logged(take_turns);
+      return Json();
+    });
+  }
   take_turns();
 }
 

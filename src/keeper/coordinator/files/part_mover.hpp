@@ -6,6 +6,7 @@
 // nothing that is sound.
 #pragma once
 
+#include "folder/checkpoint_store.hpp"
 #include "keeper/coordinator/attempts/run.hpp"
 #include "keeper/coordinator/leadership.hpp"
 

@@ -160,7 +160,7 @@ void Repairer::take_inventory() {
 // Tells machines which kept files are still wanted, and which jobs have been deleted. The other files belong
 // to jobs that have ended or been deleted, or have been replaced while their machine was away.
 void Repairer::release_files() {
-  if (asked_.size() == Tree::fan_out || leadership_.is_ailing()) return;
+  if (asked_.size() == TreeRoot::fan_out || leadership_.is_ailing()) return;
   ticks_since_release_ = 0;
   note_superseded();
   note_remade();
@@ -448,7 +448,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   const Roster::Entries& entries = leadership_.roster.entries();
   std::vector<Release> releases;
   auto next = entries.upper_bound(last_told_);
-  for (std::size_t left = entries.size(); left > 0 && asked_.size() + releases.size() < Tree::fan_out;
+  for (std::size_t left = entries.size(); left > 0 && asked_.size() + releases.size() < TreeRoot::fan_out;
        --left, ++next) {
     if (next == entries.end()) next = entries.begin();
     const auto& [name, entry] = *next;

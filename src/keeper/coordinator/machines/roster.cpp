@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "keeper/membership/link_check.hpp"
-#include "keeper/membership/probe.hpp"
-
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -35,7 +32,7 @@ Presence presence(const Roster::Entry& entry) {
 
 }  // namespace
 
-Roster::Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, Action on_change)
+Roster::Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& saved, Action on_change)
     : machine_(machine),
       tree_(tree),
       ledger_(ledger),
@@ -173,12 +170,11 @@ void Roster::dial(const std::string& name, const std::shared_ptr<Call>& call, Ti
     if (entry.state != "suspect") return;
     if (!answered) return set_state(name, "down");
     // Its way back may lead past relays that have gone too, and each of those costs it a timeout.
-    if (entries_.size() > Tree::fan_out)
+    if (entries_.size() > TreeRoot::fan_out)
       entry.deadline = std::max(entry.deadline, now()) + rejoin_patience + 4 * allowance();
   });
   const Leader self{.term = tree_.version().term, .address = machine_.self.address};
-  keeper::probe(machine_.tls, find(name)->report.member, {{"leader_hint", self}}, timeout, conclude,
-                note_life);
+  machine_.probe(find(name)->report.member, {{"leader_hint", self}}, timeout, conclude, note_life);
 }
 
 void Roster::give_up_if_silent(const std::string& name) {
@@ -206,14 +202,14 @@ void Roster::examine(const std::string& name) {
                  })] {
     bool answered = true;  // if this keeper cannot even try
     const std::shared_ptr<void> ending(nullptr, [&](void*) { then(answered); });
-    LinkState state = try_link(machine, address, timeout, scrutiny);
+    LinkState state = machine.try_link(address, timeout, scrutiny);
     if (state != LinkState::sound && state != LinkState::thin)
-      state = try_link(machine, address, timeout, scrutiny);
+      state = machine.try_link(address, timeout, scrutiny);
     // Where every link is thin, nothing is gained by doing without this one.
     answered =
         state == LinkState::sound ||
         (state == LinkState::thin &&
-         (yardstick.empty() || try_link(machine, yardstick, timeout, Scrutiny::strict) != LinkState::sound));
+         (yardstick.empty() || machine.try_link(yardstick, timeout, Scrutiny::strict) != LinkState::sound));
   });
 }
 
@@ -239,7 +235,7 @@ void Roster::check_in_turn(const Names& names) {
                  })] {
     bool is_poor = false;
     const std::shared_ptr<void> ending(nullptr, [&](void*) { then(is_poor); });
-    const LinkState state = try_link(machine, address, timeout, Scrutiny::routine);
+    const LinkState state = machine.try_link(address, timeout, Scrutiny::routine);
     is_poor = state == LinkState::thin || state == LinkState::broken;
   });
 }

@@ -6,8 +6,10 @@
 // One that reports is down all the same while its disk has a fault, it takes no calls, or it keeps stalling.
 #pragma once
 
+#include "control/policy.hpp"
+#include "keeper/coordinator/host.hpp"
 #include "keeper/membership/ledger.hpp"
-#include "keeper/membership/tree.hpp"
+#include "keeper/membership/tree_root.hpp"
 #include "keeper/rules/placement.hpp"
 
 namespace troth::keeper {
@@ -54,7 +56,7 @@ class Roster {
   using Entries = std::map<std::string, Entry, NaturalOrder>;
 
   // `saved` is the catalog's record of the members, or null.
-  Roster(Machine& machine, Tree& tree, Ledger& ledger, const Json& saved, Action on_change);
+  Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& saved, Action on_change);
 
   void on_report(const Report& report);
   void on_gone(const std::string& name, Absence absence);
@@ -129,8 +131,8 @@ class Roster {
   void save();
   [[nodiscard]] Timeout allowance() const { return allowance_for(entries_.size()); }
 
-  Machine& machine_;
-  Tree& tree_;
+  const Host& machine_;
+  TreeRoot& tree_;
   Ledger& ledger_;
   Action on_change_;
   Lifetime lifetime_;

@@ -12,7 +12,7 @@ namespace {
 // Finds keepers by name. After a move, the catalog has only their old addresses.
 class Directory {
  public:
-  Directory(const Json& members, const Machine& asker) : caller_(asker.caller), greeted_(asker.config.join) {
+  Directory(const Json& members, const Host& asker) : caller_(asker.caller), greeted_(asker.config.join) {
     if (members.contains("addresses")) note(members["addresses"]);
     found_[asker.self.name] = greeted_.emplace_back(asker.self.address);
   }
@@ -138,7 +138,7 @@ void list_stored_parts(const JobRecord& job, const Caller& caller, Directory& di
 }  // namespace
 
 Account stalled_account(const StoredJobs& stored, InventoryPages inventory, const Json& members,
-                        const Names& machines, const Machine& asker) {
+                        const Names& machines, const Host& asker) {
   Account account(Parting::forget, machines, {.is_up = [](const std::string&) { return true; }});
   Directory directory(members, asker);
   // A coordinator has let it go, by a later count than the inventory's.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::chrono::milliseconds leaving_retry_pause{500};
 
-void leave_letter(const Machine& machine, const std::string& line, bool is_emitted, const Letter& letter) {
+void leave_letter(const Host& machine, const std::string& line, bool is_emitted, const Letter& letter) {
   const fs::path envelope =
       lasting_envelopes(machine.config.checkpoint_dir, is_emitted) / plain_name(letter.name);
   try {

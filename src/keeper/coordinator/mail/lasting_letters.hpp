@@ -3,14 +3,14 @@
 #pragma once
 
 #include "folder/letter.hpp"
-#include "keeper/machine.hpp"
+#include "keeper/coordinator/host.hpp"
 
 namespace troth::keeper {
 
 class LastingLetters {
  public:
   // `wake` is called when more have been left.
-  LastingLetters(Machine& machine, Action wake)
+  LastingLetters(const Host& machine, Action wake)
       : machine_(machine), wake_(std::move(wake)), lifetime_(machine.loop) {}
 
   // The job's record has that only once a file has been emitted.
@@ -22,7 +22,7 @@ class LastingLetters {
   [[nodiscard]] const std::string& problem() const { return problem_; }
 
  private:
-  Machine& machine_;
+  const Host& machine_;
   Action wake_;
   Lifetime lifetime_;
   std::set<std::string> left_;  // hashes
