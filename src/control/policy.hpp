@@ -12,6 +12,8 @@ namespace troth::keeper {
 
 // The subject of a Verdict on a node that was sent a signal, which anybody may have done.
 inline constexpr const char* signalled = "signalled";
+// With a task's name after it, the subject of a Verdict on a child process of that task's that was killed.
+inline constexpr std::string_view child_of = "child of ";
 
 inline constexpr std::chrono::milliseconds tick_period{300};
 

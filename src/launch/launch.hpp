@@ -38,8 +38,9 @@
 //   crashed      {task, promise, signal, status, remark, node, backtrace}  a task died of a fault signal, or
 //                with `signal` 0 it called exit(status). `promise` describes its result, and `remark` the
 //                thread if that was no worker. `task` is the same in every attempt. See backtrace.hpp.
-//   child_killed {task, kind, signal, for_memory}  that task's child process was, and its node now dies. With
-//                `for_memory`, the child has failed in any way since the kernel killed some process for that.
+//   child_killed {task, promise, signal, for_memory}  that task's child process was, and its node now dies.
+//                With `for_memory`, the child has failed in any way since the kernel killed some process for
+//                that. `promise` is "" if no task was behind the wait.
 //   failed       {error, no_memory, no_disk}  the job's own error, which another attempt would only repeat.
 //                With `no_disk`, this machine's disk took no more evicted values.
 //   unwritten    {error}              this machine's disk did not take the result
@@ -103,6 +104,9 @@ inline constexpr const char* standard_input = "/dev/stdin/";
 inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS",
                                                    "MKL_NUM_THREADS", "BLIS_NUM_THREADS"};
 
+inline constexpr const char* advice_on_killed_child =
+    "if the program means that, use `timeout` without `-s KILL`, or end the command with `|| exit 1`";
+
 // Checkpoints leave this much of a disk to the catalog and to results.
 inline constexpr std::uint64_t spare_disk_bytes = std::uint64_t{256} << 20;
 // In the name of each file of evicted values.
@@ -158,15 +162,13 @@ struct Launch {
   std::uint32_t job_width = 1;       // the job has this many times the attempt's machines
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
   bool carries_mail = false;         // the keeper knows mail.hpp
-  std::vector<std::uint32_t> killing_kinds{};  // functions whose child processes are killed in every run
-  std::string messages_dir{};                  // only in a direct run
+  std::string messages_dir{};        // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, share_bytes, crowded, inputs,
                                                 input_checksums, placed_inputs, input_socket, result_dir,
                                                 segment_line, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                carries_mail, is_trunk, inherits_groups, job_width, bundles,
-                                                killing_kinds)
+                                                carries_mail, is_trunk, inherits_groups, job_width, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

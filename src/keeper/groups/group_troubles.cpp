@@ -53,6 +53,10 @@ void GroupPlan::judge(Group& group, RestartPolicy::Facts facts) {
   using Step = RestartPolicy::Step;
   GroupOrder& order = group.order;
   const Instant now = facts.now;
+  // A group that crashes is only handed back, so it need not be as patient with a killed child as a job is.
+  for (Finding& each : facts.findings) {
+    if (each.verdict.subject.starts_with(child_of)) each.verdict.trouble = Trouble::crashed;
+  }
   sort_by_trouble(facts.findings);
   facts.fleet = fleet(now);
   facts.working = order.machines;
@@ -63,9 +67,6 @@ void GroupPlan::judge(Group& group, RestartPolicy::Facts facts) {
   if (decision.step == Step::audit && !std::exchange(order.signal.failing, true)) publish(group);
   if (decision.step == Step::audit || decision.step == Step::wait) return;
 
-  // Other groups need not find the same fault each for itself.
-  const std::vector<std::uint32_t>& kinds = troubles.record.child_deaths.killing_kinds;
-  killing_kinds_.insert(kinds.begin(), kinds.end());
   const auto& [machine, verdict] = facts.findings.front();
   if (const auto hand = hands_.find(decision.sits_out); hand != hands_.end()) {
     hand->second.bench.strike(now, decision.bench);

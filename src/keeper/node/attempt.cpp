@@ -10,7 +10,6 @@
 
 #include "base/linux.hpp"
 #include "base/text.hpp"
-#include "control/child_deaths.hpp"
 #include "control/job_environment.hpp"
 #include "control/policy.hpp"
 #include "control/process.hpp"
@@ -86,13 +85,18 @@ Verdict verdict_on_start(const std::system_error& error) {
   return {programs_fault ? Trouble::no_start : Trouble::unfit, error.what()};
 }
 
-Verdict verdict_on_child(const Json& message) {
+Verdict verdict_on_child(const Json& message, bool has_notice) {
   if (message.at("for_memory"))
     return {Trouble::exited,
             "a task's child process failed, and the kernel had killed a process for lack of memory"};
-  return {Trouble::exited,
-          fmt::format("a task's child process was killed by SIG{}", signal_name(message.at("signal"))),
-          ChildDeaths::subject(message.at("kind"), message.at("task"))};
+  const std::string promise = message.at("promise");
+  const std::string text =
+      fmt::format("a child process was killed by SIG{}{}", signal_name(message.at("signal")),
+                  promise.empty() ? "" : ", in the task of " + promise);
+  // Notice often goes to every process of a machine.
+  if (has_notice) return {Trouble::exited, text, signalled};
+  return {Trouble::exited, text + "; " + launch::advice_on_killed_child,
+          std::string(child_of) + message.at("task").get<std::string>()};
 }
 
 // A catalog has a deleted hash for good. If it went back again, it would release a later result with that
@@ -318,7 +322,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   } else if (type == "crashed") {
     on_crashed(domain, message);
   } else if (type == "child_killed") {
-    complain(verdict_on_child(message));
+    complain(verdict_on_child(message, machine_.groups.has_notice()));
   } else if (type == "failed") {
     const std::string error = message.at("error");
     // Programs of earlier releases give only the runtime's words.

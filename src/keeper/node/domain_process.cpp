@@ -38,8 +38,9 @@ int ProcessGroups::reap(int leader) {
   return status;
 }
 
-void ProcessGroups::tell_domains(const Json& message) const {
-  for (const DomainProcess* const domain : domains_) domain->send(message);
+void ProcessGroups::give_notice() {
+  has_notice_ = true;
+  for (const DomainProcess* const domain : domains_) domain->send({{"type", "notice"}});
 }
 
 void ProcessGroups::end_all() {

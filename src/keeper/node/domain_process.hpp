@@ -24,13 +24,15 @@ class ProcessGroups {
   // Does nothing if the group has been reaped, since its id may belong to another by then.
   void kill(int leader);
   void end_all();
-  // For the loop's thread.
-  void tell_domains(const Json& message) const;
+  // These two are for the loop's thread. See runtime/guest/notice.hpp.
+  void give_notice();
+  [[nodiscard]] bool has_notice() const { return has_notice_; }
 
  private:
   friend DomainProcess;
 
   rlim_t home_;
+  bool has_notice_ = false;
   std::set<const DomainProcess*> domains_;
   std::mutex mutex_;
   std::map<int, Tether> leaders_;

@@ -223,8 +223,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .inherits_groups = order.inherits_groups,
       .job_width = order.job_width,
       .bundles = order.bundles,
-      .carries_mail = true,
-      .killing_kinds = order.killing_kinds};
+      .carries_mail = true};
   common.erase("domain");
   common_ = to_text(common).substr(1);
 }

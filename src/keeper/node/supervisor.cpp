@@ -140,7 +140,7 @@ void Supervisor::follow_spare(Job& job, Order order) {
 }
 
 void Supervisor::report_notice(Duration grace) {
-  machine_.groups.tell_domains({{"type", "notice"}});  // see runtime/guest/notice.hpp
+  machine_.groups.give_notice();
   report_.notice_seconds = std::chrono::duration<double>(grace).count();
   reporter_.request();
 }

@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t max_crashed_tasks = 100;
+constexpr std::uint32_t max_killed_children = 20;  // of one task
+constexpr std::size_t remembered_parents = 32;
 constexpr std::size_t max_exit_sites = 32;
 constexpr std::size_t remembered_complaints = 16;
 constexpr Duration complaint_window = 300ms;
@@ -123,7 +125,7 @@ RestartPolicy::Decision RestartPolicy::on_finding(const Facts& facts) {
       return {Step::restart_from_root, "it starts from its root, since " + verdict.text};
     case Trouble::exited:
     case Trouble::stalled:
-      return on_death(facts, restart);
+      return is_killed_in_every_run(verdict.subject) ? on_crash(facts, restart) : on_death(facts, restart);
     default:
       return restart;
   }
@@ -133,6 +135,22 @@ RestartPolicy::Decision RestartPolicy::slowly(Decision restart) {
   restart.delay = back_off(false_starts_++);
   placement_.step_aside();
   return restart;
+}
+
+// A child that is killed is a node's death until one task has lost too many, and then that task's crash. The
+// count outlasts checkpoints, since other tasks may advance for ever. See journal/killed-children.md.
+bool RestartPolicy::is_killed_in_every_run(const std::string& subject) {
+  if (!subject.starts_with(child_of)) return false;
+  auto& counts = record_.crashes;
+  if (counts.size() >= remembered_parents && !counts.contains(subject)) {
+    const auto rarest = std::ranges::min_element(counts, {}, [](const auto& each) {
+      return std::pair(!each.first.starts_with(child_of), each.second);
+    });
+    if (rarest->first.starts_with(child_of)) counts.erase(rarest);
+  }
+  if (counts[subject] + 1 >= max_killed_children) return true;
+  ++counts[subject];
+  return false;
 }
 
 RestartPolicy::Decision RestartPolicy::on_crash(const Facts& facts, Decision restart) {
@@ -153,9 +171,6 @@ RestartPolicy::Decision RestartPolicy::on_crash(const Facts& facts, Decision res
 RestartPolicy::Decision RestartPolicy::on_death(const Facts& facts, Decision restart) {
   const auto& [machine, verdict] = facts.findings.front();
   const std::uint32_t count = ++record_.exits_since_checkpoint;
-  if (record_.child_deaths.note(verdict.subject, count)) return restart;
-  if (verdict.subject.starts_with(ChildDeaths::mark) && count < ChildDeaths::proving_deaths_in_a_row)
-    return restart;
   if (record_.exit_sites.size() < max_exit_sites) record_.exit_sites.push_back(machine);
   if (!placement_.faults().note_death(count, machine, placement_.candidates(facts.fleet))) {
     if (count > prompt_retries) restart.delay = retry_step * std::min(count, 20U);

@@ -87,6 +87,7 @@ class RestartPolicy {
   Decision on_finding(const Facts& facts);
   Decision on_complaints(const Facts& facts);
   Decision on_no_memory(const Facts& facts);
+  bool is_killed_in_every_run(const std::string& subject);
   Decision on_crash(const Facts& facts, Decision restart);
   Decision on_death(const Facts& facts, Decision restart);
   Decision on_failed_start(const Facts& facts, Decision restart);

@@ -13,10 +13,14 @@
 #include <utility>
 
 #include "base/limits.hpp"
+#include "base/linux.hpp"
+#include "launch/launch.hpp"
+#include "runtime/domain/names.hpp"
 #include "runtime/domain/task.hpp"
 #include "runtime/guest/children.hpp"
 #include "runtime/guest/imports.hpp"
 #include "runtime/inspect/crash.hpp"
+#include "runtime/task/process_domain.hpp"
 
 // The name by which the C library's system() and pclose() call it.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
@@ -33,7 +37,6 @@ std::uint64_t name_of(const Task* task) { return task != nullptr ? task->spec.na
 
 struct ChildWatch {
   int control_fd = -1;
-  std::vector<std::uint32_t> killing_kinds;
   std::string counters = ControlGroups().file_of_kills();
   long kills_at_start = kills_for_memory();
   // The latest processes and groups to which the program has sent a signal.
@@ -110,18 +113,33 @@ void watch_static_program() {
   overwrite_function(reinterpret_cast<void*>(__waitpid), reinterpret_cast<void*>(noting_waitpid));
 }
 
-// It has no other attempt to make, and a kill that is not for memory may be the program's own habit.
-void fail_direct_run() {
-  constexpr std::string_view text =
-      "troth: a task's child process was killed, and the kernel has killed a process for lack of memory\n";
-  TEMP_FAILURE_RETRY(write(STDERR_FILENO, text.data(), text.size()));
+void report_and_die(const Task* task, int signal, bool for_memory) {
+  std::array<char, 1024> room{};
+  const std::string_view promise = task != nullptr ? describe(task->spec, room) : "";
+  std::array<char, 1536> line{};
+  const char* end = nullptr;
+  if (child_watch->control_fd >= 0) {
+    std::ranges::replace_if(
+        room, [](char each) { return each < ' ' || each == '"' || each == '\\'; }, '\'');
+    end = fmt::format_to(
+        line.data(),
+        R"({{"type":"child_killed","task":"{:016x}","promise":"{}","signal":{},"for_memory":{}}}{})",
+        name_of(task), promise, signal, for_memory, '\n');
+  } else {
+    end = fmt::format_to(
+        line.data(), "troth: a child process was killed by SIG{}{}{}; {}\n", signal_name(signal),
+        promise.empty() ? "" : ", in the task of ", promise,
+        for_memory ? "the kernel has killed a process for lack of memory" : launch::advice_on_killed_child);
+  }
+  const int listener = child_watch->control_fd >= 0 ? child_watch->control_fd : STDERR_FILENO;
+  TEMP_FAILURE_RETRY(write(listener, line.data(), end - line.data()));
   die_of_machines_fault();
 }
 
 }  // namespace
 
-void watch_for_killed_children(int control_fd, std::vector<std::uint32_t> killing_kinds) {
-  child_watch = new ChildWatch{control_fd, std::move(killing_kinds)};
+void watch_for_killed_children(int control_fd) {
+  child_watch = new ChildWatch{control_fd};
   if (is_wholly_static()) return watch_static_program();
   redirect_calls([](std::string_view name, void* function) -> void* {
     if (name == "kill") return in_place_of(library_kill, function, noting_kill);
@@ -142,21 +160,12 @@ void note_childs_end(pid_t child, int status) {
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - 128;
   const bool for_memory = is_node_process() && child_watch->kills_for_memory() > child_watch->kills_at_start;
   errno = before;
-  const std::uint32_t kind = task != nullptr ? task->spec.kind : forward_kind;
   const bool was_killed = (signal == SIGKILL || signal == SIGTERM) && is_node_process() && !is_own_doing &&
-                          !child_watch->has_signalled(child) &&
-                          std::ranges::count(child_watch->killing_kinds, kind) == 0;
-  if (child_watch->control_fd < 0) {
-    if (was_killed && signal == SIGKILL && for_memory && task != nullptr) fail_direct_run();
-    return;
-  }
-  if (!was_killed && !for_memory) return;
-  std::array<char, 256> line{};
-  const char* const end = fmt::format_to(
-      line.data(), R"({{"type":"child_killed","kind":{},"task":"{:016x}","signal":{},"for_memory":{}}}{})",
-      kind, name_of(task), signal, for_memory, '\n');
-  TEMP_FAILURE_RETRY(write(child_watch->control_fd, line.data(), end - line.data()));
-  die_of_machines_fault();
+                          !child_watch->has_signalled(child);
+  // A direct run has no other attempt to make, so it fails only for what is certain.
+  const bool is_fault =
+      child_watch->control_fd >= 0 ? was_killed || for_memory : was_killed && ProcessDomain::get() != nullptr;
+  if (is_fault) report_and_die(task, signal, for_memory);
 }
 
 }  // namespace troth::runtime

@@ -220,7 +220,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   const ProcessDomain process_domain(domain);
   report_crashes(launch.control_fd);
   see_all_waits();
-  watch_for_killed_children(launch.control_fd, launch.killing_kinds);
+  watch_for_killed_children(launch.control_fd);
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
     leave_notice_to_keeper(processes.files.indivisible() >= 0);

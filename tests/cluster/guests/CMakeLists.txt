@@ -9,5 +9,4 @@ set_target_properties(few_threads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_
 foreach(suite IN ITEMS early_plugin killed_children thread_limit waits)
   troth_cluster_test(guests_${suite} -m unittest -v test_${suite})
 endforeach()
-troth_test(child_deaths_test UNSANITIZED SOURCES child_deaths_test.cpp)
 troth_test(thread_sight_test UNSANITIZED SOURCES thread_sight_test.cpp LIBRARIES troth::troth)

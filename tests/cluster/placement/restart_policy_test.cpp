@@ -215,6 +215,23 @@ TEST_F(OneDecision, ANodeThatDiesBesideALostMachineIsNotHeldAgainstTheJob) {
   EXPECT_EQ(record.exits_since_checkpoint, 0U);
 }
 
+TEST_F(OneDecision, KilledChildrenFailAJobThatAdvancesOnlyIfOneTaskLosesThemAll) {
+  const auto lose_child = [&](const std::string& machine, const std::string& task) {
+    policy.note_checkpoint();
+    (void)placement.faults().note_progress();
+    facts.findings = {{machine, {Trouble::exited, "it was killed", std::string(child_of) + task}}};
+    return policy.decide(facts).step;
+  };
+  for (int round = 1; round < 20; ++round) {
+    for (int other = 0; other < 10; ++other)
+      ASSERT_EQ(lose_child("m1", std::to_string(10 * round + other)), Step::restart);
+    ASSERT_EQ(lose_child("m0", "habit"), Step::restart);
+  }
+  EXPECT_LE(record.crashes.size(), 32U);
+  EXPECT_EQ(lose_child("m0", "habit"), Step::restart);  // it has yet to fail on another machine
+  EXPECT_EQ(lose_child("m1", "habit"), Step::fail);
+}
+
 TEST_F(OneDecision, DeathsOnAMachineAddUpThroughChangesOfCoordinatorUntilACheckpoint) {
   const auto is_suspect_after_death = [&] {
     Placement fresh{0, true, facts.now};
