@@ -30,10 +30,10 @@ It goes on with `--continue`, or when Slurm has requeued the job that left it. A
 |---|---|
 | A refusal, and no start from the root | The job's end would delete days of work for a forgotten word |
 | `--continue` is harmless with nothing to continue | One script then serves every job of a chain |
-| A requeue has the same cluster and job id, and another count of restarts, which is not 0 | A second command in one allocation has the same count. A site's ids start again, and two clusters may share a folder. The count need not be greater, since `sbatch` hands the submitting job's variables to the new one. |
+| A requeue has the same cluster and job id, and another count of restarts, which is not 0 | A second command in one allocation has the same count. A site's ids start again, and two clusters may share a folder. The count need not be greater, since `sbatch` may hand the submitting job's variables to the new one. |
 | Every run with work must be of the requeued job | The trial asked only that one was. A job that had begun beside another's lingering lock would then, once requeued, have been offered the other's checkpoint. |
 | Another command's run with no work is not read again | A killed command's keepers may commit just after the look |
-| A note of an earlier release names no Slurm job | So it needs `--continue`, even after a requeue |
+| A note of 6777516b or earlier names no Slurm job | So no command counts as its requeue. Its work stays. |
 
 ## The condition
 
@@ -49,7 +49,7 @@ What can be told is whether the user has asked again, and the rule settles that.
 
 ## What it gains and costs
 
-- All nine ways to an old answer for a new command are closed, with the three needless refusals. About 2,100 lines of the product go, and 700 of tests.
+- All nine ways to an old answer for a new command are closed, with the three needless refusals. The product loses 2,074 lines, and its tests 643.
 - Nothing is preloaded into a job's processes. A call that takes a path no longer costs five to fifteen system calls more.
 - A command that is typed or submitted again needs one more word.
 - The watcher caught many edits before a requeue, and now nothing does. That includes a script that rewrites a file between two runs under one name, and a library that a task first opened after the last checkpoint.
