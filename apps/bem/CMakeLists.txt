@@ -2,17 +2,9 @@ file(GLOB numerics CONFIGURE_DEPENDS numerics/*.cpp)
 add_library(bem_numerics STATIC ${numerics} seafloor.cpp)
 target_link_libraries(bem_numerics PUBLIC troth::hmatrix)
 
-find_package(ICU REQUIRED COMPONENTS uc i18n)
-add_executable(bem_write_lengths lexicon/write_lengths.cpp)
-target_link_libraries(bem_write_lengths PRIVATE ICU::i18n ICU::uc)
-set_target_properties(bem_write_lengths PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-add_custom_command(OUTPUT lengths.cpp DEPENDS bem_write_lengths COMMAND bem_write_lengths lengths.cpp)
-add_library(bem_lengths STATIC ${CMAKE_CURRENT_BINARY_DIR}/lengths.cpp)
-target_link_libraries(bem_lengths PUBLIC hmatrix)
-
 file(GLOB formats CONFIGURE_DEPENDS input/*.cpp output/*.cpp)
 add_library(bem_files STATIC ${formats})
-target_link_libraries(bem_files PUBLIC hmatrix_settings PRIVATE bem_lengths OpenSSL::Crypto)
+target_link_libraries(bem_files PUBLIC hmatrix_settings PRIVATE OpenSSL::Crypto)
 
 add_executable(troth-bem doubts.cpp geometry.cpp main.cpp options.cpp report.cpp sweep.cpp)
 target_link_libraries(troth-bem PRIVATE bem_files bem_numerics)

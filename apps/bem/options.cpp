@@ -112,29 +112,46 @@ std::vector<LineRange> parse_lines(const char* option, const std::string& list) 
   return ranges;
 }
 
+// A file may serve as several inputs.
+std::vector<Answers*> answers_for(Options& options, std::string_view name) {
+  std::vector<Answers*> found;
+  for (const auto& [file, answers] : {std::pair(&options.surface_file, &options.reading.answers),
+                                      {&options.right_hand_side_file, &options.right_hand_side_answers},
+                                      {&options.receivers_file, &options.receivers_reading.answers}}) {
+    if (!file->empty() && *file == name) found.push_back(answers);
+  }
+  return found;
+}
+
 // Requires: the options that name the files have been added, so that they are read first.
 void add_table_options(CLI::App& app, Options& options) {
   auto* group = app.add_option_group(
-      "Tables", "For a table that has two readings. Each names its file, as in bay.csv:7");
+      "Text and tables", "For a file with text or two readings. Each names its file, as in bay.csv:7");
   const auto add = [&](const char* name, const char* help, void (*apply)(const std::string&, Answers&)) {
     const auto take = [&options, name, apply](const std::vector<std::string>& texts) {
       for (const std::string& text : texts) {
         const std::size_t colon = text.rfind(':');
-        bool is_known = false;
-        for (const auto& [file, answers] : {std::pair(&options.surface_file, &options.reading.answers),
-                                            {&options.right_hand_side_file, &options.right_hand_side_answers},
-                                            {&options.receivers_file, &options.receivers_reading.answers}}) {
-          if (colon == std::string::npos || file->empty() || *file != text.substr(0, colon)) continue;
-          apply(text.substr(colon + 1), *answers);
-          is_known = true;
-        }
-        if (!is_known)
+        const auto inputs = answers_for(options, colon == std::string::npos ? "" : text.substr(0, colon));
+        if (inputs.empty())
           throw CLI::ValidationError(name,
                                      quote(text) + " does not start with the name of an input and a colon");
+        for (Answers* answers : inputs) apply(text.substr(colon + 1), *answers);
       }
     };
     group->add_option_function<std::vector<std::string>>(name, take, help)->allow_extra_args(false);
   };
+  const auto ignore_text = [&options](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      const auto inputs = answers_for(options, name);
+      if (inputs.empty())
+        throw CLI::ValidationError("--ignore-text", quote(name) + " is not the name of an input");
+      for (Answers* answers : inputs) answers->ignores_text = true;
+    }
+  };
+  group
+      ->add_option_function<std::vector<std::string>>(
+          "--ignore-text", ignore_text, "FILE, whose titles, comments and further columns do not matter")
+      ->allow_extra_args(false);
   add("--separator", "FILE:comma, semicolon, bar, tab, blank or none",
       [](const std::string& word, Answers& answers) {
         const auto* const found =
@@ -149,7 +166,7 @@ void add_table_options(CLI::App& app, Options& options) {
       throw CLI::ValidationError("--decimal", quote(word) + " is not point or comma");
     answers.dialect.decimal = word == "point" ? '.' : ',';
   });
-  add("--skip-lines", "Lines that are no rows: FILE:3,7-9", [](const std::string& list, Answers& answers) {
+  add("--skip-lines", "Lines to leave out: FILE:3,7-9", [](const std::string& list, Answers& answers) {
     std::ranges::copy(parse_lines("--skip-lines", list), std::back_inserter(answers.skipped));
   });
   add("--take-lines", "Lines that are rows: FILE:3,7-9", [](const std::string& list, Answers& answers) {

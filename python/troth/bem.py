@@ -31,11 +31,13 @@ class Surface(Solver):
 
 def factor(cluster: Cluster, file: FileName | None = None, *, seafloor: int | None = None,
            frequency: float | None = None, sound_speed: float | None = None, tolerance: float | None = None,
-           arguments: Sequence[Argument] = (), program: FileName = "troth-bem", **keywords: Any) -> Surface:
+           ignore_text: bool = False, arguments: Sequence[Argument] = (), program: FileName = "troth-bem",
+           **keywords: Any) -> Surface:
     """Returns once the surface in `file` is factored. With no `frequency`, the equation is Laplace's.
 
+    With `ignore_text`, the file's titles, comments and further columns do not matter. Otherwise they are refused.
     `arguments` takes any other option of `troth-bem`, as words. The remaining keywords are those of `Cluster.submit`.
     """
     words = option_words(serve=True, seafloor=seafloor, frequency=frequency, sound_speed=sound_speed,
-                         tolerance=tolerance)
+                         tolerance=tolerance, ignore_text=file if ignore_text else None)
     return Surface(cluster.submit(program, *([] if file is None else [file]), *words, *arguments, **keywords))

@@ -63,6 +63,15 @@ class DenseTest(SolverTest):
 
 
 class ServiceTest(SolverTest):
+    def test_a_files_text_is_refused_until_it_is_ignored(self):
+        with open("bay.csv", "w") as file:
+            file.write("# Arvot on kerrottu sadalla\nx,y,z,note\n0,0,-3,a\n900,0,-6,b\n0,600,-9,c\n")
+        cluster = self.cluster()
+        with self.assertRaisesRegex(troth.JobFailed, "kerrottu sadalla.* --ignore-text bay.csv"):
+            troth.bem.factor(cluster, "bay.csv")
+        with troth.bem.factor(cluster, "bay.csv", ignore_text=True) as lu:
+            np.testing.assert_allclose(lu.centres, [[300, 200, -6]])
+
     def test_a_bad_call_is_refused_and_the_next_is_answered(self):
         lu = troth.bem.factor(self.cluster(), seafloor=300)
         ones = np.ones(300)

@@ -111,25 +111,12 @@ void Bathymetry::take_name(int axis, const Line& name, const Meaning& meaning) {
   if (axis != 2) plan_name_ = name;
 }
 
-// Call it while the units are still only those that were stated.
-void Bathymetry::check_remarked_units(const std::vector<Point>& points, const Unit& usual_plan,
-                                      const Unit& usual_height) const {
-  const auto choice = [](const Unit& said, const Unit& read, const Unit& usual) {
-    if (!read.stated()) return Remarks::Choice{usual, Remarks::By::nobody};
-    return Remarks::Choice{read, said.stated() ? Remarks::By::user : Remarks::By::header};
-  };
-  const Eigen::AlignedBox2d plan = plan_of(points);
-  remarks_.check_units(
-      choice(said_.units, reading_.units, usual_plan),
-      choice(said_.height_units, reading_.height_units, usual_height),
-      !is_local_grid(points) && (on_globe(plan) || on_globe({plan.min().reverse(), plan.max().reverse()})));
+bool Bathymetry::states_sign() const {
+  return says_depth_ || says_height_ || reading_.vertical != Vertical::unstated;
 }
 
-// A seafloor below zero, or under a header that names its sign, has the sign that it seems to have.
-void Bathymetry::check_remarked_sign(const std::vector<Point>& points, bool depth) const {
-  const bool rises = std::ranges::any_of(points, [](const Point& point) { return point[2] > 0; });
-  remarks_.check_sign(depth ? Vertical::depth : Vertical::height,
-                      rises && !says_height_ && !says_depth_ && reading_.vertical == Vertical::unstated);
+bool Bathymetry::is_fully_stated() const {
+  return reading_.units.stated() && reading_.height_units.stated() && states_sign();
 }
 
 // Degrees are saved under the names of eastings and northings too. As metres, they would be a cliff, or a
@@ -140,12 +127,6 @@ bool Bathymetry::is_local_grid(const std::vector<Point>& points) const {
   const double width = plan.sizes().maxCoeff();
   return heights_of(points, reading_.height_units).sizes()[0] <= width &&
          (width > widest_degrees || plan.contains(Eigen::Vector2d::Zero()));
-}
-
-// A header that names heights outweighs a mention of depth, but not of what lies below a level.
-Line Bathymetry::depth_remark() const {
-  const Line below = remarks_.find(&Meaning::says_below);
-  return below.number != 0 || says_height_ ? below : remarks_.find(&Meaning::says_depth);
 }
 
 void Bathymetry::unwrap(std::vector<Point>& points) const {
@@ -296,24 +277,20 @@ bool Bathymetry::is_depth(const std::vector<Point>& points) const {
   const auto above = std::ranges::count_if(points, [](const Point& point) { return point[2] > 0; });
   const auto below = std::ranges::count_if(points, [](const Point& point) { return point[2] < 0; });
   // Depths that are all negative are heights by another name. A few are a shore that dries.
-  const Line culprit = says_depth_ ? height_name_ : depth_remark();
-  if (above == 0 || culprit.number == 0) return false;
-  if (says_depth_ && above > 4 * below) return true;
-  source_.fail(culprit.number,
+  if (above == 0 || !says_depth_) return false;
+  if (above > 4 * below) return true;
+  source_.fail(height_name_.number,
                "{} speaks of depth, and {} values are positive and {} negative; say which way is positive "
                "with --vertical depth or --vertical height",
-               quote(culprit.text, longest_remark), above, below);
+               quote(height_name_.text), above, below);
 }
 
 void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<std::uint32_t>& lines) {
-  check_remarked_units(mesh.points, metres, metres);
   settle_units(mesh.points, first_line);
   const Eigen::Vector2d middle = plan_of(mesh.points).center();
   project(mesh.points, first_line);
   drop_markers(mesh, lines);
-  if (said_.no_data.empty()) remarks_.check_markers(mesh.points);
   const bool depth = is_depth(mesh.points);
-  if (said_.vertical == Vertical::unstated) check_remarked_sign(mesh.points, depth);
   const double scale = depth ? -reading_.height_units.metres : reading_.height_units.metres;
   std::size_t missing = 0;
   for (Point& point : mesh.points) {
@@ -363,9 +340,7 @@ std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& poi
                  "in a header such as x (m),y (m),z (m)",
                  frame.plan.name);
   }
-  check_remarked_units(points, frame.plan, frame.height);
-  remarks_.check_markers(points);
-  if (says_depth_ || says_height_ || reading_.vertical != Vertical::unstated) {
+  if (states_sign()) {
     own.is_depth = is_depth(points);
     if (says_depth_ && reading_.vertical == Vertical::unstated && frame.is_depth && !own.is_depth &&
         std::ranges::any_of(points, [](const Point& point) { return point[2] < 0; })) {
@@ -375,16 +350,7 @@ std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& poi
           "the sea or below it; name the column z (positive up) or z (positive down)",
           quote(height_name_.text));
     }
-  } else if (const Line heights = remarks_.find(&Meaning::says_height);
-             heights.number != 0 && frame.is_depth) {
-    remarks_.refuse(heights, "speaks of heights, and the surface has depths");
-  } else if (const Line depths = depth_remark(); depths.number != 0) {
-    // Depths that are all negative are heights by another name.
-    const bool positive = std::ranges::any_of(points, [](const Point& point) { return point[2] > 0; });
-    if (positive && !frame.is_depth) remarks_.refuse(depths, "speaks of depth, and the surface has heights");
-    own.is_depth = positive;
   }
-  check_remarked_sign(points, own.is_depth);
   for (Point& point : points) {
     point = in_degrees ? from_degrees(frame.middle, point)
                        : Point{point[0] * own.plan.metres, point[1] * own.plan.metres, point[2]};

@@ -1,20 +1,19 @@
 // Turns the numbers of a grid or of soundings into metres east, north and up.
 #pragma once
 
-#include <span>
-
-#include "bem/input/remarks.hpp"
+#include "bem/input/read_mesh.hpp"
 
 namespace bem {
 
 class Bathymetry {
  public:
-  Bathymetry(const Source& source, const Reading& reading, Remarks::Kind kind = Remarks::Kind::bathymetry)
-      : source_(source), said_(reading), reading_(reading), remarks_(source, kind) {}
+  Bathymetry(const Source& source, const Reading& reading)
+      : source_(source), said_(reading), reading_(reading) {}
 
   // Takes the unit and the sign from the name of an axis's column.
   void take_name(int axis, const Line& name, const Meaning& meaning);
-  void take_remarks(std::span<const Line> lines) { remarks_.add(lines); }
+  // Whether the names or the user have given both units and the sign. Ask before converting.
+  [[nodiscard]] bool is_fully_stated() const;
 
   // Whether a header's no-data value holds. Only the user's `none` overrides it, and only if it could be
   // real.
@@ -31,11 +30,8 @@ class Bathymetry {
   std::string convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const;
 
  private:
-  void check_remarked_units(const std::vector<Point>& points, const Unit& usual_plan,
-                            const Unit& usual_height) const;
-  void check_remarked_sign(const std::vector<Point>& points, bool depth) const;
+  [[nodiscard]] bool states_sign() const;
   [[nodiscard]] bool is_local_grid(const std::vector<Point>& points) const;
-  [[nodiscard]] Line depth_remark() const;
   void settle_units(const std::vector<Point>& points, std::size_t line);
   void project(std::vector<Point>& points, std::size_t line) const;
   [[nodiscard]] bool denies_markers() const;
@@ -48,7 +44,6 @@ class Bathymetry {
   Reading reading_;  // By the user, or else by the file.
   Line plan_name_;   // The names that gave the units.
   Line height_name_;
-  Remarks remarks_;
   std::vector<double> stated_markers_;
   bool says_depth_ = false;
   bool says_height_ = false;

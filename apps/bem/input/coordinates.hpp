@@ -8,7 +8,7 @@ namespace bem {
 struct Coordinates {
   std::vector<Point> points;  // As written. z is NaN where the cell is empty.
   std::vector<std::uint32_t> lines;
-  std::string account;
+  std::vector<std::string> account;
   bool has_names = false;
   bool y_first = false;
 };

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "bem/input/bathymetry.hpp"
+#include "bem/input/free_text.hpp"
 
 namespace bem {
 namespace {
@@ -31,12 +32,18 @@ char separator_of(std::string_view line) {
 class GridReader {
  public:
   GridReader(const Source& source, const Reading& reading)
-      : source_(source), lines_(source), numbers_(source), bathymetry_(source, reading) {}
+      : source_(source),
+        answers_(&reading.answers),
+        lines_(source, reading.answers.skipped),
+        numbers_(source),
+        bathymetry_(source, reading) {}
 
   Mesh read() {
     read_header();
     read_heights();
     mesh_.account = {fmt::format("an ESRI grid of {} by {}", columns_, rows_)};
+    check_text(source_, *answers_, text_, bathymetry_.is_fully_stated() ? first_header_line_ : 0,
+               mesh_.account);
     bathymetry_.convert(mesh_, first_header_line_, point_lines_);
     for (std::size_t row = 0; row + 1 < rows_; ++row) {
       for (std::size_t column = 0; column + 1 < columns_; ++column) add_square(row, column);
@@ -69,7 +76,10 @@ class GridReader {
     line = line.substr(0, line.find_last_not_of(after_keyword) + 1);
     if (keyword.starts_with("nodata")) {
       keyword = "nodata_value";
-      if (!Numbers::resembles(line)) no_data_word_ = lower_case(std::exchange(line, "nan"));
+      // A number with text after it is no word.
+      const bool has_text = line.find_first_of("0123456789") != std::string_view::npos &&
+                            line.find_first_of(" \t,;(") != std::string_view::npos;
+      if (!Numbers::resembles(line) && !has_text) no_data_word_ = lower_case(std::exchange(line, "nan"));
     }
     if (keyword.ends_with("centre")) keyword.replace(3, 6, "center");
     if (!header_.emplace(keyword, Entry{numbers_.parse(line, lines_.number()), lines_.number()}).second) {
@@ -103,14 +113,12 @@ class GridReader {
   }
 
   void read_header() {
-    std::vector<Line> titles;
-    for (Lines ahead = lines_; const auto line = ahead.next(&titles);) {
+    for (Lines ahead = lines_; const auto line = ahead.next(&text_);) {
       const bool is_entry = is_esri_header(*line);
       if (!is_entry && !header_.empty() && !keyword_of(*line).empty()) break;
       lines_ = ahead;
-      is_entry ? read_entry(*line) : titles.push_back({std::string(*line), lines_.number()});
+      is_entry ? read_entry(*line) : text_.push_back({std::string(*line), lines_.number()});
     }
-    bathymetry_.take_remarks(titles);
     if (2 * (count("ncols") - 1) * (count("nrows") - 1) > max_unknowns) {
       source_.fail(first_header_line_,
                    "a grid of {} by {} gives more triangles than the limit of {}; crop or coarsen it",
@@ -129,8 +137,7 @@ class GridReader {
     const double step_x = step("x");
     const double step_y = step("y");
     std::vector<std::string_view> fields;
-    std::vector<Line> comments;
-    while (const auto line = lines_.next(&comments)) {
+    while (const auto line = lines_.next(&text_)) {
       if (mesh_.points.empty()) choose_separator(*line);
       split(*line, separator_, fields);
       while (!fields.empty() && fields.back().empty()) fields.pop_back();
@@ -150,7 +157,6 @@ class GridReader {
       check_row_length(fields.size());
     }
     numbers_.finish();
-    bathymetry_.take_remarks(comments);
     if (mesh_.points.size() != rows_ * columns_) {
       source_.fail(lines_.number(), "the file ends after {} of {} by {} heights", mesh_.points.size(),
                    columns_, rows_);
@@ -198,7 +204,9 @@ class GridReader {
   }
 
   Source source_;
+  const Answers* answers_;
   Lines lines_;
+  std::vector<Line> text_;
   Numbers numbers_;
   Bathymetry bathymetry_;
   std::string no_data_word_;

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "bem/input/free_text.hpp"
 #include "bem/input/read_mesh.hpp"
 
 namespace bem {
@@ -25,18 +26,22 @@ constexpr std::array<ElementKind, 20> element_kinds{
 constexpr std::size_t linear_triangle = 2;
 constexpr std::size_t quadratic_triangle = 9;
 
+// The format's other sections, which cannot change the surface. Gmsh takes any further one for a comment.
+constexpr std::array<std::string_view, 9> other_sections{
+    "$physicalnames", "$entities",    "$periodic",        "$ghostelements",      "$parametrizations",
+    "$nodedata",      "$elementdata", "$elementnodedata", "$interpolationscheme"};
+
 using Face = std::array<std::uint32_t, 4>;
 
 class GmshReader {
  public:
-  explicit GmshReader(const Source& source) : source_(source), lines_(source) {}
+  GmshReader(const Source& source, const Answers& answers)
+      : source_(source), answers_(&answers), lines_(source, answers.skipped) {}
 
-  Mesh read(std::vector<Line>* remarks) {
-    bool is_remark = true;
-    while (const auto line = lines_.next(is_remark || !binary_ ? remarks : nullptr)) {
+  Mesh read() {
+    bool in_other = false;
+    while (const auto line = lines_.next(in_other && binary_ ? nullptr : &text_)) {
       const std::string section = lower_case(trim(*line));
-      if (section.starts_with('$')) is_remark = section.starts_with("$comment");
-      if (is_remark && remarks != nullptr) remarks->push_back({std::string(*line), this->line()});
       if (section == "$meshformat") {
         read_format();
       } else if (section == "$nodes") {
@@ -48,9 +53,13 @@ class GmshReader {
       } else if (section == "$elements") {
         version_ == 2 ? read_elements_2() : read_elements_4();
       } else {
+        const bool is_end = section.starts_with("$end");
+        in_other = !is_end && (in_other || std::ranges::count(other_sections, section) != 0);
+        if (!in_other && !is_end && section != "$comments")
+          text_.push_back({std::string(*line), lines_.number()});
         continue;
       }
-      const auto end = lines_.next();
+      const auto end = lines_.next(&text_);
       if (next_word_ < words_.size() || !end || lower_case(trim(*end)) != "$end" + section.substr(1)) {
         fail("{} does not end where its count says; the count is wrong or the file is cut short",
              quote(*line));
@@ -60,6 +69,7 @@ class GmshReader {
     mesh_.account = {fmt::format("a Gmsh mesh with {} nodes", mesh_.points.size()),
                      fmt::format("faces left out: {} repeated, {} between partitions; quadrangles split: {}",
                                  repeated_, walls_, quadrangles_)};
+    check_text(source_, *answers_, text_, 0, mesh_.account);
     check_triangles(source_, mesh_, triangle_lines_);
     return std::move(mesh_);
   }
@@ -74,7 +84,7 @@ class GmshReader {
 
   double text_number() {
     while (next_word_ == words_.size()) {
-      const auto text = lines_.next();
+      const auto text = lines_.next(&text_);
       if (!text) fail("the file ends in the middle of a section");
       split(*text, ' ', words_);
       next_word_ = 0;
@@ -308,7 +318,9 @@ class GmshReader {
   }
 
   Source source_;
+  const Answers* answers_;
   Lines lines_;
+  std::vector<Line> text_;
   std::vector<std::string_view> words_;
   std::size_t next_word_ = 0;
   int version_ = 2;
@@ -325,6 +337,6 @@ class GmshReader {
 
 }  // namespace
 
-Mesh read_gmsh(const Source& source, std::vector<Line>* remarks) { return GmshReader(source).read(remarks); }
+Mesh read_gmsh(const Source& source, const Answers& answers) { return GmshReader(source, answers).read(); }
 
 }  // namespace bem

@@ -114,14 +114,6 @@ std::vector<Column> classify_header(const Source& source, const Table& table) {
                 "each column is with --rhs-columns",
                 quote(names[doubtful - columns.begin()]));
   }
-  for (const Line& title : table.titles()) {
-    if (!names.empty() || columns.size() == 1 || !std::ranges::any_of(words_of(title.text), names_a_role))
-      continue;
-    source.fail(title.number,
-                "{} names columns, but is no header with one name for each of {}; say what each is with "
-                "--rhs-columns",
-                quote(title.text), table.columns());
-  }
   return columns;
 }
 
@@ -240,11 +232,9 @@ void check_order(const Source& source, Table rows, std::size_t column, const Mes
   }
 }
 
-bool names_a_role(std::string_view name) { return classify(name).role != Role::value; }
-
 bool names_a_column(std::string_view name) {
   const Meaning meaning = meaning_of(name);
-  return names_a_role(name) ||
+  return classify(name).role != Role::value ||
          (meaning.axes.size() == 1 && meaning.axes[0] != 2 && meaning.unknown.empty()) ||
          std::ranges::any_of(words_of(name), names_an_angle);
 }

@@ -13,8 +13,6 @@ struct LoadColumns {
   std::optional<std::size_t> imaginary;
 };
 
-// Whether a name says more of its column than that it is a right-hand side.
-bool names_a_role(std::string_view name);
 // Whether a name makes a comment a header: it names a role, a position or an angle.
 bool names_a_column(std::string_view name);
 

@@ -28,24 +28,9 @@ constexpr std::string_view harmless_words =
     "mlw msl n nad navd ngvd odn of osgb point pos position proj projected raw reduced ref rel relative sea "
     "surface survey the to utm val value water wgs world zone ";
 
-constexpr std::string_view plan_words =
-    " coord coords coordinate coordinates position positions distance distances horizontal grid xy xyz all ";
 constexpr std::string_view system_words =
     " ed epsg etrs gda grid local nad osgb projected the utm wgs world zone ";
 constexpr std::string_view datum_words = " cd chart egm mhw mllw mlw msl navd ngvd odn ";
-constexpr std::string_view before_unit_words = " in unit units uom are is length lengths values ";
-// Lengths, angles, scales and directions that no option has.
-constexpr std::string_view other_unit_words =
-    " mile miles mi nmi nm nautical inch inches chains furlongs cables kft micron microns micrometre "
-    "micrometres micrometer micrometers um \xC2\xB5m hectometres hectometers decametres decameters radians "
-    "arcsec arcseconds arcmin arcminutes gon faden fuss fu\xC3\x9F pieds pies brasses brazas vadem favner "
-    "seemeilen tenths hundredths thousandths hundreds thousands multiplied multiply westing southing twt "
-    "twtt fot fod voet favn famn famnar ";
-// These count only as the unit of an axis, since a title may tell of the weather.
-constexpr std::string_view pressure_words = " pascals kpa hpa dbar decibar decibars psi ";
-constexpr std::string_view no_data_words =
-    " nodata missing fill fillvalue null void blank blanked dummy invalid nan land flag flagged unknown bad "
-    "undefined empty mask masked none nil absent sentinel ";
 
 struct UnitWords {
   std::string_view words;
@@ -64,6 +49,10 @@ constexpr std::array<UnitWords, 10> unit_words{
      {" yd yds yard yards ", "yards", 0.9144},
      {" fm fms ftm fth fths fath faths fathom fathoms ", "fathoms", 1.8288},
      {" deg degree degrees dd ", "degrees", 0}}};
+
+bool is_among(std::string_view list, const std::string& word) {
+  return list.find(' ' + word + ' ') != std::string_view::npos;
+}
 
 template <class T>
 void add_once(std::vector<T>& list, const T& item) {
@@ -103,27 +92,12 @@ std::vector<std::string> phrases_of(std::string_view text) {
            {" downward ", " down "},
            {" upwards ", " up "},
            {" upward ", " up "},
-           {" no data ", " nodata "},
-           {" na value ", " nodata "},
-           {" na n ", " nodata "},
-           {" no sounding ", " nodata "},
-           {" no value ", " nodata "},
-           {" no echo ", " nodata "},
-           {" k pa ", " kpa "},
-           {" h pa ", " hpa "},
-           {" d bar ", " dbar "},
            {" neg ", " negative "},
            {" zpositive ", " z positive "},
            {" zdown ", " z down "},
-           {" two way time ", " twt "},
-           {" two way travel ", " twt "},
            {" positive deeper ", " positive down "},
            {" increases with depth ", " positive down "},
            {" increasing with depth ", " positive down "},
-           {" positive west ", " westing "},
-           {" west positive ", " westing "},
-           {" positive south ", " southing "},
-           {" south positive ", " southing "},
            {" negative below ", " positive up "},
            {" negative above ", " positive down "},
            {" positive below ", " positive down "},
@@ -155,16 +129,10 @@ void find_scales(const std::string& text, Meaning& meaning) {
       R"((above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
       std::regex::icase);
   static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
-  static const std::regex unit_follows(R"(\bunits?\b *(:|=|are |of ))", std::regex::icase);
   std::smatch match;
   if (std::regex_search(text, match, scaled) ||
       (std::regex_search(text, match, multiple) && find_unit(lower_case(match.str(1))) != nullptr))
     meaning.unknown.emplace(meaning.unknown.begin(), trim(match.str()));
-  if (std::regex_search(text, match, unit_follows)) {
-    const std::vector<std::string> rest = words_of(match.suffix().str());
-    meaning.says_other_unit = meaning.says_other_unit || meaning.units.empty() ||
-                              (match.str(1) == "of " && !rest.empty() && parse_number(rest[0]));
-  }
 }
 
 // The word "in" is a unit unless it leads to one, or to a system of coordinates. "z_in_navd88" may do either.
@@ -176,8 +144,7 @@ bool may_say_inches(std::string_view text, const std::vector<std::string>& words
          !(is_among(datum_words, next) && text.find(" in ") != std::string_view::npos);
 }
 
-// Which way is positive, from "up", "down", "above" and "below", and whether the words are about a sign at
-// all.
+// Which way is positive, from "up", "down", "above" and "below".
 void find_sign(const std::vector<std::string>& words, Meaning& meaning) {
   const auto has = [&](const char* word) { return std::ranges::count(words, word) != 0; };
   // "See below" has no level.
@@ -193,30 +160,9 @@ void find_sign(const std::vector<std::string>& words, Meaning& meaning) {
     meaning.positive = Vertical::height;
   }
   meaning.says_below = below && !above;
-
-  if (has("positive") == has("negative")) {
-    const bool about_z = has("z") || has("vertical") || has("direction") || !meaning.declared_units.empty();
-    if (about_z && !has("positive") && !(above && meaning.says_depth))
-      meaning.declared_sign = meaning.positive;
-  } else if (meaning.positive != Vertical::unstated || meaning.says_below || meaning.says_depth) {
-    const bool down = meaning.positive != Vertical::height;
-    meaning.declared_sign = down == has("positive") ? Vertical::depth : Vertical::height;
-  }
 }
 
 }  // namespace
-
-bool is_among(std::string_view list, const std::string& word) {
-  return list.find(' ' + word + ' ') != std::string_view::npos;
-}
-
-Word kind_of(const std::string& word) {
-  const auto has_it = [&](std::string_view list) { return is_among(list, word); };
-  if (std::ranges::any_of(axis_words, has_it) || has_it(depth_words) || has_it(plan_words))
-    return Word::quantity;
-  if (find_unit(word) != nullptr) return Word::unit;
-  return has_it(harmless_words) || has_it(" up down ") || parse_number(word) ? Word::harmless : Word::unknown;
-}
 
 std::vector<std::string> words_of(std::string_view text) {
   enum class Kind : std::uint8_t { gap, digit, small, capital };
@@ -246,8 +192,6 @@ Meaning meaning_of(std::string_view text) {
   std::vector<std::string> words = phrases_of(text);
   if (!words.empty() && (words[0] == "e" || words[0] == "n"))
     words[0] = words[0] == "e" ? "easting" : "northing";
-  bool declares = false;           // A unit that came next would be declared.
-  bool after_quantity_in = false;  // As after "depths in", where any word may be a unit.
   std::string previous;
   for (const std::string& word : words) {
     const auto* const axis =
@@ -261,28 +205,13 @@ Meaning meaning_of(std::string_view text) {
       if (is_among(angle_words, word)) add_once(meaning.units, degrees);
     } else if (unit != nullptr) {
       add_once(meaning.units, Unit{std::string(unit->name), unit->metres});
-      if (declares) add_once(meaning.declared_units, Unit{std::string(unit->name), unit->metres});
     } else if (word == "down" || word == "up") {
       if (previous == "positive") meaning.unknown.pop_back();
     } else if (!is_among(harmless_words, word) && !parse_number(word)) {
       meaning.unknown.push_back(word);
-      // A place has a capital.
-      const bool may_be_unit =
-          word.ends_with('s') || (word == words.back() && text.find(word) != std::string_view::npos);
-      meaning.says_other_unit =
-          meaning.says_other_unit ||
-          (after_quantity_in && may_be_unit && !is_among(" this csv ascii text columns rows order ", word));
     }
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
-    meaning.says_plan = meaning.says_plan || is_among(plan_words, word) || axis < axis_words.begin() + 2;
-    meaning.says_other_unit = meaning.says_other_unit || is_among(other_unit_words, word) ||
-                              (declares && is_among(pressure_words, word));
-    meaning.says_no_data =
-        meaning.says_no_data || is_among(no_data_words, word) || (previous == "no" && !parse_number(word));
-    after_quantity_in = declares && word == "in";
-    declares = is_among(before_unit_words, word) || is_among(depth_words, word) ||
-               is_among(plan_words, word) || axis != axis_words.end();
     previous = word;
   }
   meaning.may_say_inches = may_say_inches(text, words, meaning);

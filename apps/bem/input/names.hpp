@@ -1,4 +1,4 @@
-// What the words of a header or a title say about columns, units and signs.
+// What the words of a header say about columns, units and signs.
 #pragma once
 
 #include <cstdint>
@@ -16,13 +16,6 @@ enum class Vertical : std::uint8_t { unstated, height, depth };
 // Lower-case runs of letters or of digits, also cut where a capital follows a small letter.
 std::vector<std::string> words_of(std::string_view text);
 
-// `list` has a blank before and after every word.
-bool is_among(std::string_view list, const std::string& word);
-
-// A quantity is an axis, or a word such as "coordinates".
-enum class Word : std::uint8_t { quantity, unit, harmless, unknown };
-Word kind_of(const std::string& word);
-
 struct Meaning {
   std::vector<int> axes;    // 0, 1 and 2 for x, y and z, in the order of their first mention.
   std::vector<Unit> units;  // Each one once.
@@ -32,13 +25,6 @@ struct Meaning {
   bool says_height = false;
   bool says_below = false;      // As in "below datum", which makes even an elevation a depth.
   bool may_say_inches = false;  // As the name "z (in)" does, and "z in m" does not.
-
-  // The rest is for titles and comments, whose words may be about anything.
-  std::vector<Unit> declared_units;  // As in "in feet" or "z (ft)", and not in "2 km grid" or "M/V Ada".
-  Vertical declared_sign = Vertical::unstated;
-  bool says_plan = false;
-  bool says_other_unit = false;
-  bool says_no_data = false;
 };
 
 Meaning meaning_of(std::string_view text);

@@ -4,8 +4,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "bem/input/remarks.hpp"
-
 namespace bem {
 namespace {
 
@@ -39,14 +37,8 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
         0,
         "a Gmsh mesh takes only a length for --units; the other ways to read a file are for grids and XYZ");
   }
-  std::vector<Line> lines;
-  Mesh mesh = read_gmsh(source, &lines);
+  Mesh mesh = read_gmsh(source, reading.answers);
   const Unit& unit = reading.units.stated() ? reading.units : metres;
-  Remarks remarks(source, Remarks::Kind::mesh);
-  remarks.add(lines);
-  const Remarks::Choice choice{unit, reading.units.stated() ? Remarks::By::user : Remarks::By::nobody};
-  remarks.check_units(choice, choice, false);
-  remarks.check_sign(Vertical::height, false);
   for (Point& point : mesh.points) {
     for (double& coordinate : point) coordinate *= unit.metres;
   }
@@ -73,12 +65,13 @@ void refuse_other_formats(const Source& source) {
 }
 
 Mesh read_any(const Source& source, const Reading& reading) {
-  Lines lines(source);
-  // A few title lines may come first.
-  for (int count = 0; count < 10; ++count) {
+  Lines lines(source, reading.answers.skipped);
+  // Title lines may come first. Further down, a short keyword such as "dx" may label a table's row.
+  for (int count = 0; count < 1000; ++count) {
     const auto line = lines.next();
     if (!line) break;
-    const bool is_grid = is_esri_header(*line);
+    const bool is_grid =
+        is_esri_header(*line) && (count < 10 || lower_case(*line).find("ncols") != std::string::npos);
     if (!is_grid && lower_case(trim(*line)) != "$meshformat") continue;
     refuse_answers(source, reading.answers);
     return is_grid ? read_esri_grid(source, reading) : read_scaled_gmsh(source, reading);

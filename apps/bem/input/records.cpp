@@ -25,11 +25,6 @@ void ungroup(std::string& text, char decimal) {
   if (at == joined.size() || joined[at] == decimal) text = joined;
 }
 
-bool holds(const std::vector<LineRange>& ranges, std::size_t line) {
-  return std::ranges::any_of(ranges,
-                             [&](LineRange range) { return range.first <= line && line <= range.last; });
-}
-
 }  // namespace
 
 std::optional<double> Dialect::real(std::string_view cell) const {
@@ -63,21 +58,17 @@ std::string list_lines(std::span<const std::size_t> lines) {
   return list;
 }
 
-bool Answers::skips(std::size_t line) const { return holds(skipped, line); }
-bool Answers::takes(std::size_t line) const { return holds(taken, line); }
-
 void ask_about_lines(const Source& source, std::span<const std::size_t> lines, std::string_view text,
                      std::string_view other) {
-  constexpr std::size_t most_listed = 200;
   source.fail(lines.front(),
               "{0} could be a row of data or {1}; give --take-lines {2}:{3} or --skip-lines {2}:{3}",
-              quote(text), other, source.name, list_lines(lines.first(std::min(lines.size(), most_listed))));
+              quote(text), other, source.name,
+              list_lines(lines.first(std::min(lines.size(), most_lines_in_a_message))));
 }
 
 void refuse_answers(const Source& source, const Answers& answers) {
-  if (answers.dialect.separator != 0 || answers.dialect.decimal != 0 || !answers.skipped.empty() ||
-      !answers.taken.empty())
-    source.fail(0, "--separator, --decimal, --skip-lines and --take-lines are for tables, and this is none");
+  if (answers.dialect.separator != 0 || answers.dialect.decimal != 0 || !answers.taken.empty())
+    source.fail(0, "--separator, --decimal and --take-lines are for tables, and this is none");
 }
 
 std::size_t Record::filled() const {
@@ -101,7 +92,6 @@ bool Record::counts_columns(std::size_t first, std::size_t start) const {
 
 bool Records::next() {
   while (const auto text = lines_.next_of_any_kind()) {
-    if (answers_->skips(lines_.number())) continue;
     record_.text = *text;
     record_.line = lines_.number();
     record_.is_comment = has_comments_ && is_comment(*text) && !answers_->takes(record_.line);

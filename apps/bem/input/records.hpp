@@ -26,22 +26,19 @@ struct Dialect {
   [[nodiscard]] std::optional<std::complex<double>> value(std::string_view cell) const;
 };
 
-struct LineRange {
-  std::size_t first = 0;
-  std::size_t last = 0;
-};
+inline constexpr std::size_t most_lines_in_a_message = 200;
 
 // As in "3,5-7". The lines must ascend.
 std::string list_lines(std::span<const std::size_t> lines);
 
-// The user's answers to what a table leaves open.
+// The user's answers to what a file leaves open.
 struct Answers {
   Dialect dialect;
   std::vector<LineRange> skipped;
   std::vector<LineRange> taken;  // As rows, whatever else they could be.
+  bool ignores_text = false;     // Its titles, comments and further columns.
 
-  [[nodiscard]] bool skips(std::size_t line) const;
-  [[nodiscard]] bool takes(std::size_t line) const;
+  [[nodiscard]] bool takes(std::size_t line) const { return holds(taken, line); }
 };
 
 // Fails, with the option for each reading. `other` is what else than a row the first of the lines could be.
@@ -69,7 +66,7 @@ class Records {
  public:
   // `answers` must outlive this.
   Records(const Source& source, const Answers& answers, Dialect dialect, bool has_comments)
-      : lines_(source), answers_(&answers), dialect_(dialect), has_comments_(has_comments) {}
+      : lines_(source, answers.skipped), answers_(&answers), dialect_(dialect), has_comments_(has_comments) {}
 
   // Moves to the next line that holds anything and is not skipped. A quoted field may run over several.
   bool next();

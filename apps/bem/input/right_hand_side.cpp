@@ -4,6 +4,7 @@
 #include <cmath>
 #include <regex>
 
+#include "bem/input/free_text.hpp"
 #include "bem/input/load_columns.hpp"
 #include "bem/input/summary_rows.hpp"
 
@@ -53,8 +54,8 @@ bool holds_a_number(std::string_view cell) {
   return std::regex_search(cell.begin(), cell.end(), number);
 }
 
-// Remarks and names, under a header. A column with even one number in it is data, however damaged.
-void drop_text_columns(const Source& source, const Table& table, const Mesh& mesh,
+// Notes and names, under a header. A column with even one number in it is data, however damaged.
+void drop_text_columns(const Source& source, const Answers& answers, const Table& table, const Mesh& mesh,
                        std::vector<LoadColumns>& loads) {
   std::erase_if(loads, [&](const LoadColumns& load) {
     if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real)) ||
@@ -64,6 +65,7 @@ void drop_text_columns(const Source& source, const Table& table, const Mesh& mes
       if (holds_a_number(rows.field(load.real))) return false;
     }
     check_order(source, table, load.real, mesh);
+    check_further_column(source, answers, {table.names()[load.real], table.header_line()}, "");
     return true;
   });
 }
@@ -98,7 +100,7 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
                                [](const std::string& name) { return !name.empty() && names_a_column(name); });
   });
   std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
-  if (roles.empty() && !table.names().empty()) drop_text_columns(source, table, mesh, loads);
+  if (roles.empty() && !table.names().empty()) drop_text_columns(source, answers, table, mesh, loads);
   if (loads.empty())
     source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
   Columns result{.count = loads.size(), .account = " from column"};
@@ -156,7 +158,7 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
     });
   }
   if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads);
-  result.remarks = table.account();
+  check_text(source, answers, table.titles(), 0, result.unread);
   return result;
 }
 
@@ -167,6 +169,7 @@ Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std:
   const bool is_npy = source.bytes.starts_with("\x93NUMPY");
   if (is_npy && std::ranges::any_of(roles, [](const std::string& role) { return role != "re"; }))
     source.fail(0, "--rhs-columns is for a CSV file; save the array with just the loads, as real or complex");
+  if (is_npy && !answers.skipped.empty()) source.fail(0, "--skip-lines is for text, and this is an array");
   if (is_npy) refuse_answers(source, answers);
   Columns columns = is_npy ? read_npy(source) : read_csv(source, mesh, roles, answers);
   if (!fits(mesh, columns.rows)) {
@@ -181,9 +184,10 @@ Columns read_right_hand_sides(const Source& source, const Mesh& mesh, const std:
                 max_solution_values);
   }
   columns.account =
-      fmt::format("{}: {} {} right-hand side{}{}, with a row for each {}{}", source.name, columns.count,
+      fmt::format("{}: {} {} right-hand side{}{}, with a row for each {}", source.name, columns.count,
                   columns.is_complex ? "complex" : "real", columns.count == 1 ? "" : "s", columns.account,
-                  columns.rows == mesh.cells() ? "cell" : "point", columns.remarks);
+                  columns.rows == mesh.cells() ? "cell" : "point");
+  for (const std::string& line : columns.unread) columns.account += "\n  " + line;
   const hmatrix::View<Complex> values{columns.values.data(), static_cast<hmatrix::Index>(columns.rows),
                                       static_cast<hmatrix::Index>(columns.count)};
   columns.scaling = hmatrix::Scaling::apply(hmatrix::Doubles::of(values));

@@ -16,9 +16,9 @@ struct Columns {
   std::size_t count = 0;
   bool is_complex = false;
   std::vector<std::complex<double>> values;
-  std::string account;         // What was read, for the user to check.
-  std::string remarks;         // What was not.
-  hmatrix::Scaling scaling{};  // What was done to `values`, if they were huge or tiny.
+  std::string account;              // What was read, for the user to check.
+  std::vector<std::string> unread;  // What was not.
+  hmatrix::Scaling scaling{};       // What was done to `values`, if they were huge or tiny.
 };
 
 Columns read_npy(const Source& source);

@@ -215,11 +215,4 @@ double Table::number(std::size_t column) const {
   return *value;
 }
 
-std::string Table::account() const {
-  std::vector<std::size_t> lines;
-  lines.reserve(titles_.size());
-  for (const Line& title : titles_) lines.push_back(title.number);
-  return lines.empty() ? "" : "\n  lines taken for titles or comments: " + list_lines(lines);
-}
-
 }  // namespace bem

@@ -20,13 +20,10 @@ class Table {
   // One name a column, with its unit, or none if the table has no header. Row labels have an empty name.
   [[nodiscard]] const std::vector<std::string>& names() const { return names_; }
   [[nodiscard]] std::size_t header_line() const { return header_line_; }
-  // The other lines above the data, and the comments so far. The caller must make sure that they do not
-  // matter.
+  // The other lines above the data, and the comments so far. They are for check_text().
   [[nodiscard]] const std::vector<Line>& titles() const { return titles_; }
   // Whether the first row is 0, 1, 2 and so on, and so may be the names that pandas gives.
   [[nodiscard]] bool may_start_with_column_numbers() const { return numbered_; }
-  // Which lines were not rows, once all have been read. Empty if only the header was not.
-  [[nodiscard]] std::string account() const;
 
   // From now on a comment with numbers in these columns is a question for the user.
   void use(std::vector<std::size_t> columns) { used_ = std::move(columns); }

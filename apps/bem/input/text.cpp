@@ -30,7 +30,13 @@ bool could_mark_thousands(std::string_view text) {
 
 }  // namespace
 
-Lines::Lines(const Source& source) : rest_(source.bytes) {
+bool holds(std::span<const LineRange> ranges, std::size_t line) {
+  return std::ranges::any_of(ranges,
+                             [&](LineRange range) { return range.first <= line && line <= range.last; });
+}
+
+Lines::Lines(const Source& source, std::span<const LineRange> skipped)
+    : rest_(source.bytes), skipped_(skipped) {
   if (rest_.starts_with("\xEF\xBB\xBF")) rest_.remove_prefix(3);
 }
 
@@ -63,7 +69,7 @@ std::optional<std::string_view> Lines::next_of_any_kind() {
     rest_.remove_prefix(line.size());
     rest_.remove_prefix(rest_.starts_with("\r\n") ? 2 : std::min<std::size_t>(1, rest_.size()));
     ++number_;
-    if (trim(line).empty()) continue;
+    if (trim(line).empty() || holds(skipped_, number_)) continue;
     // Tabs stay, because each one ends a field.
     while (line.back() != '\t' && is_blank(line.back())) line.remove_suffix(1);
     return line;

@@ -6,6 +6,7 @@
 #include <complex>
 #include <cstddef>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <troth/error.hpp>
@@ -15,6 +16,13 @@ namespace bem {
 
 // A fault in what the user gave us, as opposed to one of ours.
 using InputError = troth::user_error;
+
+struct LineRange {
+  std::size_t first = 0;
+  std::size_t last = 0;
+};
+
+bool holds(std::span<const LineRange> ranges, std::size_t line);
 
 struct Source {
   std::string_view name;
@@ -38,7 +46,8 @@ struct Line {
 // Walks the lines of a file. They may end in LF, CRLF or CR, and a UTF-8 byte-order mark is skipped.
 class Lines {
  public:
-  explicit Lines(const Source& source);
+  // `skipped` are left out, and must outlive this.
+  explicit Lines(const Source& source, std::span<const LineRange> skipped = {});
 
   // The next line that is neither blank nor a comment, without its trailing blanks. The comments before it
   // are appended to `comments`, without their marks.
@@ -52,6 +61,7 @@ class Lines {
 
  private:
   std::string_view rest_;
+  std::span<const LineRange> skipped_;
   std::size_t number_ = 0;
 };
 

@@ -28,7 +28,8 @@ void refuse_duplicates(const Source& source, const std::vector<Site>& sites,
 Mesh read_xyz(const Source& source, const Reading& reading) {
   Bathymetry bathymetry(source, reading);
   Coordinates rows = read_coordinates(source, reading, bathymetry, max_points / 2, "--columns");
-  Mesh mesh{.points = std::move(rows.points), .account = {"soundings", rows.account}};
+  Mesh mesh{.points = std::move(rows.points), .account = std::move(rows.account)};
+  mesh.account.emplace(mesh.account.begin(), "soundings");
   bathymetry.unwrap(mesh.points);
   const std::vector<Site> sites = snap_to_lattice(mesh.points);
   refuse_duplicates(source, sites, rows.lines);

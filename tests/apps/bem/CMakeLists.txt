@@ -1,6 +1,5 @@
 troth_test(bem_numerics_test SOURCES numerics_test.cpp triangle_test.cpp LIBRARIES bem_numerics UNSANITIZED)
-troth_test(bem_readers_test SOURCES readers_test.cpp statements_test.cpp LIBRARIES bem_files GTest::gmock)
-target_compile_definitions(bem_readers_test PRIVATE REMARKS="${CMAKE_CURRENT_SOURCE_DIR}/remarks/")
+troth_test(bem_readers_test SOURCES readers_test.cpp free_text_test.cpp LIBRARIES bem_files GTest::gmock)
 # The references in these tests are Eigen's, which takes minutes to optimise and little time to run.
 target_compile_options(bem_numerics_test PRIVATE -O1)
 

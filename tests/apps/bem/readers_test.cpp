@@ -31,8 +31,14 @@ const std::string gmsh4 =
     "$Nodes\n2 4 1 7\n0 1 0 1\n1\n0 0 0\n2 1 1 3\n2\n3\n7\n1 0 0 9 9\n1 1 0 9 9\n0 1 0.5 9 9\n$EndNodes\n"
     "$Elements\n2 3 1 3\n0 1 15 1\n1 1\n2 1 2 2\n2 1 2 3\n3 1 3 7\n$EndElements\n";
 
+// free_text_test.cpp has what becomes of text that is not ignored.
+Mesh read_ignoring_text(const std::string& text, Reading reading = {}) {
+  reading.answers.ignores_text = true;
+  return read_mesh({"in", text}, reading);
+}
+
 Triangles triangles(const std::string& text, const Reading& reading = {}) {
-  const Mesh mesh = read_mesh({"in", text}, reading);
+  const Mesh mesh = read_ignoring_text(text, reading);
   Triangles result;
   for (std::size_t cell = 0; cell < mesh.cells(); ++cell) {
     result.push_back({mesh.corner(cell, 0), mesh.corner(cell, 1), mesh.corner(cell, 2)});
@@ -42,12 +48,13 @@ Triangles triangles(const std::string& text, const Reading& reading = {}) {
 
 // Right-hand sides for a mesh of two triangles and four points.
 Values sides(const std::string& text) {
-  return read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2})).values;
+  return read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2}), {}, {.ignores_text = true}).values;
 }
 
 // Rows such as "1,2" could be one number, so this says that their commas separate.
 Answers commas_if_any(const std::string& text) {
-  return {.dialect = {text.find(',', text.rfind('\n', text.size() - 2)) != std::string::npos ? ',' : '\0'}};
+  return {.dialect = {text.find(',', text.rfind('\n', text.size() - 2)) != std::string::npos ? ',' : '\0'},
+          .ignores_text = true};
 }
 
 Values listed(const std::string& text) {
@@ -187,7 +194,7 @@ TEST(Readers, ARowThatSumsUpOthersIsAQuestionUnderAnyLabel) {
     EXPECT_EQ(triangles(below, {.answers = {.skipped = {{6, 6}}}}), triangles(head + rows));
   }
   const std::string averaged = head + rows + "Avg,57.5,62.5,-6.75\n";
-  EXPECT_EQ(read_mesh({"in", averaged}, {.answers = {.taken = {{6, 6}}}}).points.size(), 5);
+  EXPECT_EQ(read_ignoring_text(averaged, {.answers = {.taken = {{6, 6}}}}).points.size(), 5);
   EXPECT_THAT(refusal(averaged + "Min,0,0,-9\nMax,130,150,-5\n"), HasSubstr("--skip-lines in:6-8"));
   EXPECT_THAT(refusal(head + rows + "Leg 1,230,250,-27\ne,300,0,-4\nf,300,90,-3\nLeg 2,600,90,-7\n"),
               HasSubstr("--skip-lines in:6,9"));
@@ -285,7 +292,9 @@ TEST(RightHandSides, ACountIsNoLoadAndARepeatedNumberIsNoLabel) {
 TEST(Readers, RegularPointsAndEvenLoadsAreNoSummaries) {
   for (const char* text :
        {"n,x,y,z\nA,100,0,-3\nB,200,0,-3\nC,300,0,-3\n", "n,x,y,z\nA,0,0,0\nB,10,0,0\nC,20,0,0\nD,30,0,0\n"})
-    EXPECT_NO_THROW(read_receivers({"in", text}, read_mesh({"", xyz}, {}))) << text;
+    EXPECT_NO_THROW(
+        read_receivers({"in", text}, read_mesh({"", xyz}, {}), nullptr, {.columns = {"x", "y", "z"}}))
+        << text;
   EXPECT_EQ(sides("1\n1\n1\n1\n"), (Values{1, 1}));
   EXPECT_EQ(sides("0\n3\n6\n9\n"), (Values{3, 5}));
   for (const char* file : {"0 0 -5\n100 0 -5\n0 100 -5\n100 100 -5\n",
@@ -303,8 +312,8 @@ TEST(Readers, ACommentThatCouldBeARowIsAQuestion) {
     EXPECT_EQ(triangles(file, {.answers = {.taken = {{2, 2}, {4, 4}}}}), plain);
     EXPECT_EQ(triangles(saved("Name,x,y,z\n#1,0,0,-5\n#2,100,0,-6\n#3,0,100,-7\n")), plain);
   }
-  EXPECT_THAT(read_mesh({"in", "Bay\n# 5 5 5\n" + xyz + "# end"}, {}).account,
-              testing::Contains(HasSubstr("lines taken for titles or comments: 1-2,9")));
+  EXPECT_THAT(read_ignoring_text("Bay\n# 5 5 5\n" + xyz + "# end").account,
+              testing::Contains(HasSubstr("lines ignored as text: 1-2,9")));
 }
 
 TEST(Readers, OtherColumnsMayHoldAnything) {
@@ -402,7 +411,7 @@ std::string soundings(std::string header, const std::string& separator, Point sc
 }
 
 testing::AssertionResult is_the_bay(const std::string& text, const Reading& reading = {}) {
-  const std::vector<Point> found = read_mesh({"in", text}, reading).points;
+  const std::vector<Point> found = read_ignoring_text(text, reading).points;
   const std::vector<Point> expected = read_mesh({"", xyz}, {}).points;
   const auto close = [](const Point& a, const Point& b) {
     return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]) < 1e-6;
@@ -459,13 +468,8 @@ TEST(Readers, WhatIsNotUnderstoodIsQuoted) {
       {soundings("x,y,z\nm,m,chains", ","), "\"chains\" in the column"},
       {soundings("x,y,Glubina", ","), "\"Glubina\" is z"},
       {soundings("Breite Laenge Glubina", " "), "\"Breite\", \"Laenge\", \"Glubina\" is x"},
-      {soundings("Latitude N Longitude E Water depth", " "),
-       "line 1: \"Latitude N Longitude E Water depth\" names columns"},
       {soundings("x (ft),y (m),z (m)", ","), "\"y (m)\" contradicts"},
       {soundings("x (ft),y (ft),z", ","), "--height-units"},
-      {soundings("# Soundings in fathoms\nx y z", " "), "line 1: \"Soundings in fathoms\" names a unit"},
-      {soundings("# Depths of the bay", " ", {1, 1, -1}), "--vertical"},
-      {"# all in feet\n" + grid, "\"all in feet\" names a unit"},
       {"x,y,depth\n0,0,5\n100,0,-6\n0,100,-7\n", "1 values are positive and 2 negative"},
       {soundings("x y z", " ", {1, 1, 10'000}), "beyond any seafloor"},
   };
@@ -476,8 +480,6 @@ TEST(Readers, InchesAreNotTakenForMetres) {
   for (const std::string header : {"x (in),y (in),z (in)", "x_in,y_in,z_in", "x,y,Depth (in below MSL)",
                                    "x,y,z\nm,m,in", "x,y,z ('')", "x,y,\"z (\"\")\""})
     EXPECT_THAT(refusal(soundings(header, ",")), HasSubstr("is not understood, and may be a unit")) << header;
-  for (const std::string remark : {"# z, in", "# all lengths in in."})
-    EXPECT_THAT(refusal(soundings(remark + "\nx,y,z", ",")), HasSubstr("names a unit")) << remark;
   for (const std::string header :
        {"x in m,y_in_metres,z (in m)", "Easting in UTM,Northing in UTM,z in NAVD88",
         "# heights in\n# metres\nx,y,z"})
@@ -492,8 +494,6 @@ TEST(Readers, AMinusBesideADirectionIsASign) {
     EXPECT_TRUE(is_the_bay(soundings("x,y," + name, ",", {1, 1, -1})));
   for (const std::string name : {"Z - down", "z (down -)", "z (up = -)"})
     EXPECT_THAT(refusal(soundings("x,y," + name, ",")), HasSubstr('"' + name + "\" is not understood"));
-  for (const std::string remark : {"# z (- up)", "# z (up -)"})
-    EXPECT_THAT(refusal(soundings(remark + "\nx,y,z", ",")), HasSubstr("names a sign")) << remark;
 }
 
 TEST(Readers, ALevelInAHeaderGivesTheSign) {
@@ -503,128 +503,6 @@ TEST(Readers, ALevelInAHeaderGivesTheSign) {
     EXPECT_THAT(refusal(soundings("x,y," + name, ",")), HasSubstr('"' + name + "\" is not understood"));
 }
 
-TEST(Readers, ARemarkThatDisagreesIsQuotedWhereverItIs) {
-  // The remark, the header, and the sign of z.
-  const std::vector<std::tuple<std::string, std::string, double>> cases{
-      {"Coordinates in US survey feet", "x,y,depth_m", -1},
-      {"Grid coordinates: km", "Easting,Northing,Elevation (m)", 1},
-      {"Surveyed in the spring of 2026 from a small boat, with all positions in feet", "x,y,z (m)", 1},
-      {"depths in fathoms", "x (m),y (m),depth (m)", -1},
-      {"distances in nautical miles", "x,y,z", 1},
-      {"all lengths are in rods", "x,y,z", 1},
-      {"units: smoots", "x,y,z", 1},
-      {"z in units of 0.5 m", "x,y,z", 1},
-      {"z in tenths of a metre", "x,y,z", 1},
-      {"scale_factor = 0.1", "x,y,z", 1},
-      {"z scaled by 100", "x (m),y (m),z (m)", 1},
-      {"z x 10", "x,y,z", 1},
-      {"z = depth * -1", "x,y,z", 1},
-      {"z values divided by 10", "x,y,z", 1},
-      {"vertical exaggeration 10", "x,y,z", 1},
-      {"add_offset: 500", "x,y,z", 1},
-      {"1 unit = 10 m", "x,y,z", 1},
-      {"depths in 0.1 m", "x,y,depth", -1},
-      {"depths in 1/10 m", "x,y,depth", -1},
-      {"Koordinaten in Kilometern", "x,y,z", 1},
-      {"depth in dbar", "x,y,depth", -1},
-      {"x, y in rod", "x,y,z", 1},
-      {"EPSG:2263", "x,y,z", 1},
-      {"scale_factor = 1e-2", "x,y,z", 1},
-      {"scale factor: 1/100", "x,y,z", 1},
-      {"scale factor .01", "x,y,z", 1},
-      {"z scale = 0.01", "x,y,z", 1},
-      {"z offset = 100, UTC offset 2", "x,y,z", 1},
-      {"add_offset = -50; time_offset = 0", "x,y,z", 1},
-      {"'scale_factor': 0.01", "x,y,z", 1},
-      {"scale_factor,0.01", "x,y,z", 1},
-      {"scale_factor          = 0.01", "x,y,z", 1},
-      {"offset = +100", "x,y,z", 1},
-      {"z scale 0.01", "x,y,z", 1},
-      {"no soundings: -7", "x,y,z", 1},
-      {"no measurement = -7", "x,y,z", 1},
-      {"scale,0.01", "x,y,z", 1},
-      {"multiplier 0.1", "x,y,z", 1},
-      {"+to_meter=0.3048", "x,y,z", 1},
-      {"EPSG code 2263", "x,y,z", 1},
-      {"AUTHORITY['EPSG','2263']", "x,y,z", 1},
-      {"EPSG:32631+6360", "x,y,z", 1},
-      {"z [in]", "x,y,z", 1},
-      {"z (kilofeet)", "x,y,z", 1},
-      {"+ve down", "x,y,z", 1},
-      {"positive = deeper", "x,y,z", 1},
-      {"z increases with depth", "x,y,z", 1},
-      {"sign of z is reversed", "x,y,z", 1},
-      {"-7 = land", "x,y,z", 1},
-      {"-7 means no sounding", "x,y,z", 1},
-      {"NaN = -7", "x,y,z", 1},
-      {"bad values are -7", "x,y,z", 1},
-      {"x is positive west", "x,y,z", 1},
-      {"z positive up", "x,y,depth", -1},
-      {"depths are negative", "x,y,depth", -1},
-      {"values in metres above datum", "x,y,depth", -1},
-      {"positive down", "x,y,z", 1},
-      {"down is positive", "x,y,z (positive up)", -1},
-      {"metres below MSL", "x,y,elevation", -1},
-      {"missing value: -7", "x,y,z", 1},
-      {"-9,25 = no data", "x,y,z", 1}};
-  for (const auto& [remark, header, sign] : cases) {
-    const std::string table = soundings(header, ",", {1, 1, sign});
-    for (const std::string& file : {"# " + remark + '\n' + table, table + "\n# " + remark}) {
-      EXPECT_THAT(refusal(file), HasSubstr('"' + remark + '"')) << file;
-      EXPECT_TRUE(
-          is_the_bay(file, {metres, metres, sign > 0 ? Vertical::height : Vertical::depth, {}, {NAN}}));
-    }
-  }
-  for (const std::string& file :
-       {grid + "# all in mm", "# all in mm\n" + gmsh2, gmsh4 + "$Comments\nall in mm\n$EndComments\n"})
-    EXPECT_THAT(refusal(file), HasSubstr("\"all in mm\" names a unit")) << file;
-  for (const std::string remark : {"# profondeurs en décimètres", "# profundidad en centímetros"})
-    EXPECT_THAT(refusal(soundings(remark + "\nx,y,z", ",")), HasSubstr("names a unit"));
-  EXPECT_THAT(refusal("# lon and lat in degrees\nx y z\n5 60 -1\n9 60 -1\n5 63 -1\n"),
-              HasSubstr("names a unit"));
-  EXPECT_THAT(refusal(soundings("x y z\nrod rod m", " ")), HasSubstr("\"rod rod m\""));
-  EXPECT_THAT(refusal("x,y,z,unit\n0,0,-5,m\n100,0,-6,ft\n0,100,-7,m\n"), HasSubstr("line 3: \"unit: ft\""));
-}
-
-TEST(Readers, ARemarkThatAgreesOrIsAboutSomethingElseIsPassedOver) {
-  for (const std::string remark : {"Hydrographic Survey Unit, M/V Ada",
-                                   "all in metres",
-                                   "z positive up",
-                                   "negative below sea level",
-                                   "depths are negative",
-                                   "missing value: -1",
-                                   "no data for 2019",
-                                   "see below",
-                                   "depths in this file are negative",
-                                   "heading 30 degrees",
-                                   "we sailed down the coast",
-                                   "heights in m above MSL",
-                                   "Scale 1:50000",
-                                   "Scale: 1:50000",
-                                   "values in csv",
-                                   "UTC offset 2",
-                                   "Line No. -7",
-                                   "EPSG:32631+5714",
-                                   "EPSG:32631",
-                                   "Soundings in Norway",
-                                   "Soundings in Monterey Bay",
-                                   "depths in the bay",
-                                   "scale_factor = 1.0",
-                                   "add_offset: 0",
-                                   "'scale_factor': 1.0, 'add_offset': 0.0",
-                                   "Scale,25000",
-                                   "Map scale, 10000",
-                                   "'timezone offset': 2",
-                                   "Quality factor,3",
-                                   "100 x 100 grid",
-                                   "*** Survey 7 ***",
-                                   "land is near line 3"})
-    EXPECT_TRUE(is_the_bay(soundings("# " + remark + "\nx,y,z", ",")));
-  for (const std::string remark : {"M/V Ada, 2 km off the coast", "converted from metres", "depths in feet",
-                                   "tide 2 m above datum", "positive down"})
-    EXPECT_TRUE(is_the_bay(soundings("# " + remark + "\nx_ft,y_ft,depth_ft", ",", {foot, foot, -foot})));
-}
-
 TEST(Readers, ReceiversKeepTheirOwnSignAndUnit) {
   const Mesh bay = read_mesh({"", soundings("x_ft,y_ft,depth_ft", ",", {foot, foot, -foot})}, {});
   const auto read = [&](const std::string& text) { return read_receivers({"", text}, bay); };
@@ -632,7 +510,6 @@ TEST(Readers, ReceiversKeepTheirOwnSignAndUnit) {
   EXPECT_EQ(read_receivers({"at", "x (m),y (m),z (m above sea level)\n5,6,-7\n"}, bay, &account)[0],
             (Point{5, 6, -7}));
   EXPECT_THAT(account, HasSubstr("heights (positive up) in metres"));
-  EXPECT_EQ(read("# depths in feet\n5,6,7\n"), read("5,6,7\n"));
   for (const std::string remark :
        {"z positive up", "Hydrophones, in metres", "Heights of the hydrophones", "nodata 7"})
     EXPECT_THAT(refusal(read, "# " + remark + "\nx,y,z\n5,6,7\n"), HasSubstr('"' + remark + '"'));
@@ -798,7 +675,6 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   EXPECT_THAT(refusal(listed, "cell,f\n2,7\n1,8\n"),
               HasSubstr("line 3: the column \"cell\" is out of order"));
   EXPECT_THAT(refusal(listed, "x,y,p\n1,2,3\n3,4,5\n"), HasSubstr("--rhs-columns"));
-  EXPECT_THAT(refusal(listed, "real part imaginary part\n1 2\n3 4\n"), HasSubstr("names columns"));
   EXPECT_THAT(refusal(listed, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
 }
 

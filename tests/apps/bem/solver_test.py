@@ -266,14 +266,28 @@ class Refusals(SolverCase):
         (self.folder / "f.csv").write_text("Potential,V\n30,12\n31,5\n32,25\n")
         (self.folder / "r.csv").write_text("n;x;y;z;z2\na;1,500;9;1;2\n#2;8;9;1;2\n")
         job = "bay.csv"
-        for more, answer in (("", "--skip-lines bay.csv:5"), ("--rhs f.csv", "--separator f.csv:none"),
+        for more, answer in (("", "--skip-lines bay.csv:5"), ("", "--ignore-text bay.csv"),
+                             ("--rhs f.csv", "--separator f.csv:none"),
                              ("--receivers r.csv", "--decimal r.csv:comma"), ("", "--receiver-columns 2,3,5"),
                              ("", "--take-lines r.csv:3")):
             self.assert_refused(f"{job} {more}", answer)
             job += f" {more} {answer}"
         self.assert_refused(f"{job} --skip-lines other.csv:1", "name of an input")
+        self.assert_refused(f"{job} --ignore-text other.csv", "name of an input")
         self.assertEqual(self.densities(job).shape, (1,))
         self.assertEqual(np.load(self.folder / "field.npy").shape, (2,))
+
+    def test_text_is_refused_unless_it_is_a_title_or_ignored(self) -> None:
+        rows = "0,0,-5\n1000,0,-6\n0,900,-7\n1100,950,-9\n"
+        (self.folder / "bay.xyz").write_text(f"# Arvot on kerrottu sadalla\nx,y,z\n{rows}")
+        self.assert_refused("bay.xyz", '"Arvot on kerrottu sadalla" is not read')
+        (self.folder / "clean.xyz").write_text(rows)
+        clean = self.densities("clean.xyz")
+        for option in ("--skip-lines bay.xyz:1", "--ignore-text bay.xyz"):
+            np.testing.assert_array_equal(self.densities(f"bay.xyz {option}"), clean)
+        (self.folder / "bay.xyz").write_text(f"x-Achse Anzahl Punkte 2000\nx (m),y (m),elevation (m)\n{rows}")
+        np.testing.assert_array_equal(self.densities("bay.xyz"), clean)
+        self.assertIn('"x-Achse Anzahl Punkte 2000"', (self.folder / "input.txt").read_text())
 
     def test_a_result_that_would_replace_an_input_is_refused_before_the_work(self) -> None:
         (self.folder / "out").mkdir()
