@@ -350,7 +350,8 @@ std::optional<Json> Client::ask(std::string address, const std::string& type, co
     round.any_listening = round.any_listening || error.cause() == NetworkError::Cause::silent;
     if (!round.any_stranger) round.failure = error.what();
     round.any_stranger = round.any_stranger || error.cause() == NetworkError::Cause::stranger ||
-                         error.cause() == NetworkError::Cause::foreign;
+                         error.cause() == NetworkError::Cause::foreign ||
+                         error.cause() == NetworkError::Cause::other_version;
   }
   try_another();
   return std::nullopt;

@@ -18,6 +18,7 @@
 #include "cli/placed_inputs.hpp"
 #include "cli/receipts.hpp"
 #include "control/checks.hpp"
+#include "control/program_version.hpp"
 #include "control/variables_file.hpp"
 #include "folder/identity.hpp"
 #include "launch/file_names.hpp"
@@ -248,6 +249,8 @@ Parcel wrap(const JobOptions& options) {
   };
   const fs::path program = find_program(options.command.at(0));
   submission.command.front() = program.filename();
+  if (keeper::has_another_runtime(program))
+    throw std::runtime_error(keeper::describe_other_version(submission.command.front()));
   submission.program = add(program);
   submission.origins = keeper::origins_here(program);
 
@@ -401,6 +404,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
       answer["copies_share_file_system"] = copies_share_file_system(answer.at("result_copies"));
       return answer;
     }
+    if (answer.contains("too_old")) throw std::runtime_error(answer.at("waiting").get<std::string>());
     if (const std::string hint = stall.hint_for(answer); !hint.empty()) progress.interject(hint);
     progress.show(answer.contains("again") ? "waiting: " + answer["again"].get<std::string>()
                                            : describe_progress(answer));

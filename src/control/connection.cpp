@@ -438,6 +438,11 @@ Json Connection::receive() {
 Json Connection::reply() {
   for (;;) {
     Json message = receive();
+    if (message.contains("refused") &&
+        message["refused"].get<std::string>().starts_with(other_version_refusal)) {
+      throw NetworkError(Cause::other_version, "the keeper at " + socket_->peer() +
+                                                   " is of another version of Troth" + other_version_advice);
+    }
     if (message.contains("refused")) throw Refusal(message["refused"].get<std::string>());
     if (message.contains("foreign"))
       throw NetworkError(Cause::foreign,
@@ -448,7 +453,7 @@ Json Connection::reply() {
 
 Json Connection::call(const std::string& type, Json request, std::string_view attachment) {
   request["type"] = type;
-  request["format"] = format_of_request(type);
+  request["format"] = launch::protocol;
   request["cluster"] = tls_.cluster();
   send(std::move(request), attachment);
   return reply();

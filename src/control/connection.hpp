@@ -2,9 +2,9 @@
 //
 // A frame is a four-byte big-endian length and that much JSON, inside TLS. A message that is too long for one
 // takes several, and all but the last have the length's top bit set. A request is an object with
-// "type", "format" and "cluster". Its reply may follow any number of {"working": true}, which show that the
-// other side is alive, so that one short timeout serves requests of any length. A frame with "attached" is
-// followed by that many raw bytes.
+// "type", "cluster", and launch::protocol as "format". Its reply may follow any number of {"working": true},
+// which show that the other side is alive, so that one short timeout serves requests of any length. A frame
+// with "attached" is followed by that many raw bytes.
 #pragma once
 
 #include <chrono>
@@ -23,6 +23,12 @@ inline constexpr Timeout bulk_timeout{30000};  // a busy disk can hold up one wr
 inline constexpr std::size_t max_frame_bytes = std::size_t{64} << 20;
 inline constexpr std::size_t max_message_bytes = std::size_t{1} << 30;
 
+// How a keeper of any release begins its answer to a request of another protocol.
+inline constexpr const char* other_version_refusal = "this keeper is of another version of Troth";
+inline constexpr const char* other_version_advice =
+    "; every machine and client needs the same one. To upgrade, first run `troth down` with the cluster's "
+    "own";
+
 class NetworkError : public std::runtime_error {
  public:
   enum class Cause {
@@ -30,6 +36,7 @@ class NetworkError : public std::runtime_error {
     closed,    // or bytes were changed on their way
     stranger,  // it has other credentials
     foreign,   // it has these credentials, but is of another cluster
+    other_version,
   };
   NetworkError(Cause cause, const std::string& what, bool refused = false)
       : std::runtime_error(what), cause_(cause), refused_(refused) {}

@@ -40,8 +40,6 @@ Findings of_domain(const std::string& machine, Json answer) {
   Findings findings;
   if (answer.contains("silent")) {
     findings.silent[machine] = fmt::format("its node {} does not answer", answer.value("node", 0U));
-  } else if (answer.contains("text")) {
-    findings.texts[answer.at("domain")] = fmt::format("on {}: {}", machine, answer.value("text", ""));
   } else if (answer.contains("promises")) {
     findings.promises = answer["promises"].get<std::vector<Json>>();
     for (Json& promise : findings.promises) {
@@ -103,7 +101,6 @@ void Findings::include(Findings other) {
   if (other.fullest.ready > fullest.ready) fullest = other.fullest;
   std::ranges::move(other.running, std::back_inserter(running));
   for (const auto& [id, readers] : other.crowded) crowded[id] += readers;
-  texts.merge(other.texts);
   for (const auto& part : other.groups) {
     const auto known =
         std::ranges::find_if(groups, [&](const auto& group) { return group.first == part.first; });
@@ -120,7 +117,6 @@ void Findings::trim() {
   keep_largest(groups, [](const auto& group) { return group.second.still_seconds; });
   const Names kept = most_crowded(relayed_promises);
   std::erase_if(crowded, [&](const auto& entry) { return std::ranges::count(kept, entry.first) == 0; });
-  while (texts.size() > most_listed) texts.erase(std::prev(texts.end()));
 }
 
 Names Findings::most_crowded(std::size_t count) const {

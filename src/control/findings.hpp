@@ -41,7 +41,6 @@ struct Findings {
   std::vector<Json> running;                         // the longest TASKs, each with its "machine"
   std::map<std::string, std::uint64_t> crowded;      // readers, by promise
   std::vector<std::pair<std::string, Load>> groups;  // the stillest, each with its attempt's token
-  std::map<std::uint32_t, std::string> texts;        // from older programs, by domain
 
   // In the question's order, each null or a PROMISE. One with readers also has the number of their
   // "machines", and one such "machine". The TASKs of a trail have their "machine".
@@ -58,7 +57,6 @@ struct Findings {
   // Whether each promise has a trail or is set.
   [[nodiscard]] bool has_every_setter() const;
 };
-TROTH_JSON(Findings, machines, silent, late, load, holding, fullest, running, crowded, groups, texts,
-           promises)
+TROTH_JSON(Findings, machines, silent, late, load, holding, fullest, running, crowded, groups, promises)
 
 }  // namespace troth::keeper

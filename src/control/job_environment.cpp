@@ -79,10 +79,8 @@ bool belongs_to_machine(const std::string& name) {
 Environment environment_for_node(const Environment& recorded, const Environment& keepers) {
   Environment variables;
   for (const char* name : launch::thread_count_variables) variables[name] = "1";
-  // The program of such a job compares what it reads by itself.
-  const bool takes_all = !recorded.contains(keeper_names_variable);
   for (const auto& [name, value] : keepers) {
-    if (takes_all || belongs_to_machine(name)) variables.try_emplace(name, value);
+    if (belongs_to_machine(name)) variables.try_emplace(name, value);
   }
   for (const std::string& name : keeper_names(recorded)) {
     if (keepers.contains(name)) variables[name] = keepers.at(name);
@@ -94,7 +92,6 @@ Environment environment_for_node(const Environment& recorded, const Environment&
       variables[name] = value;
     }
   }
-  if (takes_all) return variables;
   for (const std::string_view name : pinning_variables) variables.erase(std::string(name));
   return variables;
 }

@@ -15,24 +15,6 @@ Blob blob_of(std::string_view content) {
   return checksum.blob();
 }
 
-// Such a job had its keeper's variables.
-bool predates_recording(const Submission& submission) {
-  return !submission.environment.contains(keeper_names_variable);
-}
-
-// What the same command may record besides its --env, when it is repeated after an upgrade.
-std::vector<Environment> implied_variables(const Environment& keepers) {
-  std::vector<Environment> choices{base_environment()};
-  for (const char* name : kernel_variables) {
-    for (std::size_t left = keepers.contains(name) ? choices.size() : 0; left > 0; --left) {
-      Environment wider = choices[left - 1];
-      wider[name] = keepers.at(name);
-      choices.push_back(std::move(wider));
-    }
-  }
-  return choices;
-}
-
 }  // namespace
 
 bool has_values(const Submission& submission) {
@@ -64,23 +46,13 @@ bool may_be_variables_file(const fs::path& file, const std::string& hash) {
   }
 }
 
-bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers) {
+bool is_same_job(Submission recorded, Submission offered) {
   offered.lacks_standard_input = recorded.lacks_standard_input;  // it may come from another shell
   offered.origins = recorded.origins;
-  if (has_values(offered)) withdraw_variables(offered);
-  const auto matches_with = [&, wanted = Json(offered)](Environment implied) {
-    Submission known = recorded;
-    known.environment.merge(implied);
-    if (has_values(known)) withdraw_variables(known);
-    return Json(known) == wanted;
-  };
-  return matches_with({}) ||
-         (predates_recording(recorded) && std::ranges::any_of(implied_variables(keepers), matches_with));
-}
-
-void forget_values(Submission& ended) {
-  if (predates_recording(ended)) ended.environment.merge(base_environment());
-  withdraw_variables(ended);
+  for (Submission* const each : {&recorded, &offered}) {
+    if (has_values(*each)) withdraw_variables(*each);
+  }
+  return Json(recorded) == Json(offered);
 }
 
 }  // namespace troth::keeper

@@ -23,9 +23,6 @@ std::string withdraw_variables(Submission& submission);
 [[nodiscard]] bool may_be_variables_file(const fs::path& file, const std::string& hash);
 
 // Whether a client that offers a job's id again means the same job. Either may have its values.
-[[nodiscard]] bool is_same_job(const Submission& recorded, Submission offered, const Environment& keepers);
-
-// Leaves of an ended job's variables only what is_same_job() needs.
-void forget_values(Submission& ended);
+[[nodiscard]] bool is_same_job(Submission recorded, Submission offered);
 
 }  // namespace troth::keeper

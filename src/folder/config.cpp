@@ -43,6 +43,12 @@ void refuse_if_in_use(const fs::path& dir) {
   }
 }
 
+void require_known_format(const Json& content, const fs::path& file, int latest) {
+  const Json format = content.value("format", Json());
+  if (!format.is_number_integer() || format < 1 || format > latest)
+    throw std::runtime_error(file.string() + " was written by another version of Troth");
+}
+
 std::optional<Json> load_spare_config(const fs::path& dir) {
   const std::optional<std::string> stored = read_text(dir / spare_config_file);
   if (!stored) return std::nullopt;
@@ -61,14 +67,12 @@ void make_missing_folders(const fs::path& dir, mode_t mode) {
 
 }  // namespace
 
-std::optional<Json> load_versioned(const fs::path& file) {
+std::optional<Json> load_versioned(const fs::path& file, int latest) {
   if (!fs::exists(file)) return std::nullopt;
   security::require_own(file);
   Json content = Json::parse(read_whole_file(file), nullptr, false);
   if (!content.is_object()) throw std::runtime_error(file.string() + " is damaged");
-  if (content["format"] != format_version) {
-    throw std::runtime_error(file.string() + " was written by another version of Troth");
-  }
+  require_known_format(content, file, latest);
   return content;
 }
 
@@ -77,8 +81,9 @@ std::optional<Json> load_config(const fs::path& dir) {
   Json saved = Json::parse(read_text(dir / config_file).value_or(""), nullptr, false);
   if (!spare) {
     if (!fs::exists(dir / config_file)) refuse_if_in_use(dir);
-    return load_versioned(dir / config_file);
+    return load_versioned(dir / config_file, config_format);
   }
+  require_known_format(*spare, dir / spare_config_file, config_format);
   const auto is_like_spare = [&](const auto& entry) {
     return saved.contains(entry.key()) && saved[entry.key()].type() == entry.value().type();
   };
@@ -101,7 +106,9 @@ void save_config(const fs::path& dir, const Config& config) {
   const auto save = [&](const char* name, const std::string& text) {
     if (read_text(dir / name) != text) replace_whole_file(dir / name, text);
   };
-  const std::string text = Json(config).dump(2) + "\n";
+  Json fields = config;
+  fields["format"] = config_format;
+  const std::string text = fields.dump(2) + "\n";
   save(spare_config_file, catalog::add_checksum(config_file, text));
   save(config_file, text);
 }

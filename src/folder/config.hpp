@@ -14,8 +14,11 @@ struct Home {
 };
 TROTH_JSON(Home, inode, born)
 
+// Of keeper.json. It reads as format 1 does, which is all that the releases take that delete every kept file
+// which their catalog does not list.
+inline constexpr int config_format = 2;
+
 struct Config {
-  int format = format_version;
   std::string name;  // "" takes the advertised name, or else the host's
   Names join;
   std::string cluster;                  // see ClusterIdentity
@@ -51,8 +54,8 @@ struct Config {
   std::string etcd_certificate;
   std::string etcd_key;
 };
-TROTH_JSON(Config, format, name, failure_domain, join, cluster, founding_machines, listen, advertise, subnet,
-           ports, last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
+TROTH_JSON(Config, name, failure_domain, join, cluster, founding_machines, listen, advertise, subnet, ports,
+           last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
            checkpoint_dir, leaves_checkpoints, outlives_lease, etcd_program, etcd_endpoints, etcd_authority,
            etcd_certificate, etcd_key, home, copy, launched, one_disk, grace_seconds, last_checkpoint_dir)
 
@@ -72,8 +75,8 @@ inline constexpr const char* credentials_folder = "credentials";
 inline constexpr const char* catalog_folder = "catalog";
 inline constexpr const char* kept_folder = "kept";
 
-// Returns nothing if the file is missing. Throws if it is damaged, another account's, or of another version.
-[[nodiscard]] std::optional<Json> load_versioned(const fs::path& file);
+// Returns nothing if the file is missing. Throws if it is damaged, another account's, or of a later format.
+[[nodiscard]] std::optional<Json> load_versioned(const fs::path& file, int latest = format_version);
 // The settings in a keeper's folder, or nothing if no keeper has used it. Throws if it holds files that a
 // keeper did not make and would delete.
 [[nodiscard]] std::optional<Json> load_config(const fs::path& dir);

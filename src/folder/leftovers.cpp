@@ -20,7 +20,6 @@ constexpr const char* standing_file = "standing";
 constexpr const char* provisional_folder = "provisional-results";
 constexpr const char* owners_folder = "owners";
 constexpr char unaccepted_mark = '?';  // after a life
-constexpr char upgrade_mark = '@';
 constexpr std::size_t deletions_growth = 64 << 10;
 
 std::string with_checksum(const std::string& line) {
@@ -66,8 +65,7 @@ std::pair<std::string, std::string> job_and_hash(const std::string& kept_name) {
 }
 
 // `owners` has those of the jobs that have been looked at.
-Stray describe(const fs::path& dir, const fs::path& file, const std::string& upgrade,
-               std::map<std::string, Owners>& owners) {
+Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, Owners>& owners) {
   const auto [job, hash] = job_and_hash(file.filename());
   const Json header = header_of_kept(file);
   Stray stray{.job = job, .blob = {hash, fs::file_size(file)}, .path = file};
@@ -91,10 +89,7 @@ Stray describe(const fs::path& dir, const fs::path& file, const std::string& upg
   if (stray.life.starts_with('~')) stray.life.erase(0, 1);  // see keeper/annex_notes.hpp
   stray.is_unaccepted = stray.life.ends_with(unaccepted_mark);
   if (stray.is_unaccepted) stray.life.pop_back();
-  if (is_early(stray.life)) {
-    const std::string life = stray.life.substr(0, stray.life.find(upgrade_mark));
-    stray.life = noted_life(life, upgrade) == stray.life ? life : "";
-  }
+  if (is_early(stray.life)) stray.life.clear();
   return stray;
 }
 
@@ -143,10 +138,6 @@ std::optional<std::string> life_of_result(const fs::path& file) {
   const Json header = header_of_kept(file);
   return header.is_null() || header.contains("annex") ? std::nullopt
                                                       : std::optional(header.at("life").get<std::string>());
-}
-
-std::string noted_life(const std::string& life, const std::string& upgrade) {
-  return is_early(life) ? life + upgrade_mark + upgrade : life;
 }
 
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes) {
@@ -225,7 +216,7 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
     const std::string name = file.filename();
     if (evidence.wanted.contains(name)) continue;
     try {
-      Stray stray = describe(dir, file, evidence.upgrade, owners);
+      Stray stray = describe(dir, file, owners);
       const Lives& known = stray.is_result || stray.is_annex ? evidence.settled : evidence.listed;
       const bool is_over =
           known.contains(stray.life) || (stray.is_provisional && evidence.ended.contains(stray.life));
@@ -305,10 +296,7 @@ Deletions read_deletions(const fs::path& file) {
   return noted.is_null() ? Deletions() : noted.get<Deletions>();
 }
 
-void note_standing(const fs::path& dir, StandingResults standing) {
-  if (const auto before = read_standing(dir); before && before->cluster == standing.cluster)
-    standing.carried = before->upgrade == standing.upgrade ? before->carried : before->results;
-  standing.results.insert(standing.carried.begin(), standing.carried.end());
+void note_standing(const fs::path& dir, const StandingResults& standing) {
   if (read_checked(dir / standing_file) != Json(standing))
     replace_whole_file(dir / standing_file, with_checksum(to_text(standing)));
 }

@@ -17,11 +17,9 @@ inline constexpr const char* deletions_file = "deleted";
 // file. Throws std::system_error if the file cannot be read.
 [[nodiscard]] std::optional<std::string> life_of_result(const fs::path& file);
 
-// Programs, inputs and the results of earlier versions name no life. So the keeper's folder `dir` notes the
+// Programs and inputs name no life. So the keeper's folder `dir` notes the
 // one that they were last kept for. A failure is only logged, so that a full disk can confirm its copies.
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes);
-// The form in which that takes `life`. `upgrade` is as in Deletions.
-[[nodiscard]] std::string noted_life(const std::string& life, const std::string& upgrade);
 // Before a job is accepted, the note says so, and names every file that is about to be kept. Such files go if
 // a later coordinator does not have the job, whereas an accepted job's stay, since a catalog may have gone
 // back.
@@ -45,15 +43,14 @@ struct Evidence {
   Lives settled;                // those of them that it has deleted, which alone lose a done result
   Lives ended;                  // those that are done or cancelled, and so need no provisional result
   std::set<std::string> spent;  // strays that the coordinator has recognized
-  std::string upgrade;
 };
-TROTH_JSON(Evidence, wanted, listed, settled, ended, spent, upgrade)
+TROTH_JSON(Evidence, wanted, listed, settled, ended, spent)
 
 // A kept file that is not wanted, and that nothing shows to be spent.
 struct Stray {
   std::string job;
   Blob blob;
-  std::string life;  // "" if it is not known
+  std::string life;  // "" if it is not known, or is an early one
   bool is_result = false;
   std::uint64_t result_files = 0;
   bool is_unaccepted = false;
@@ -108,12 +105,10 @@ void drop_idle_marks(const fs::path& dir, const std::set<std::string>& wanted);
 struct StandingResults {
   std::string cluster;
   std::set<std::string> results;
-  std::string upgrade;
-  std::set<std::string> carried;  // those that stood when the catalog went back to before an upgrade
 };
-TROTH_JSON(StandingResults, cluster, results, upgrade, carried)
+TROTH_JSON(StandingResults, cluster, results)
 
-void note_standing(const fs::path& dir, StandingResults standing);
+void note_standing(const fs::path& dir, const StandingResults& standing);
 [[nodiscard]] std::optional<StandingResults> read_standing(const fs::path& dir);
 
 }  // namespace troth::keeper

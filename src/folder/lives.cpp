@@ -12,7 +12,6 @@ namespace troth::keeper {
 
 namespace {
 
-constexpr const char* earliest_reign = "0";
 constexpr std::size_t remembered_old_results = 1024;
 constexpr std::size_t remembered_ids = 128;
 
@@ -50,17 +49,6 @@ std::string reign_of(const std::string& life) { return split(life).first; }
 bool is_early(const std::string& life) { return reign_of(life) == earliest_reign; }
 
 bool began_before(const std::string& life, const std::string& other) { return split(life) < split(other); }
-
-// An earlier version may have run since the upgrade, and given a deleted job's place to another.
-// But the deletion may be this very job's, whose record was yet to be erased.
-std::string name_early_life(const JobRecord& job, const Deletions& deleted) {
-  const auto own = deleted.latest_lives.find(job.submission.id);
-  for (std::uint64_t number = job.sequence;; number += std::uint64_t{1} << 32) {
-    std::string life = name_life(earliest_reign, number);
-    if (!deleted.lives.contains(life) || (own != deleted.latest_lives.end() && own->second == life))
-      return life;
-  }
-}
 
 void Lives::add(const std::string& life) {
   const auto [reign, number] = split(life);
@@ -104,6 +92,7 @@ void Deletions::add(const std::string& id, const std::string& life, const std::s
   if (!life.empty()) lives.add(life);
   if (!result.empty() && (is_early(life) || id.find('@') != std::string::npos)) old_results.push_back(result);
   if (is_early(life)) early_ids.insert(id);
+  if (is_early(life) && !result.empty()) early_results.insert(result);
   ++count;
   latest_ids.push_back(id);
   latest_lives[id] = life;

@@ -15,7 +15,8 @@ namespace troth::keeper {
 [[nodiscard]] std::string name_reign(std::uint64_t term);
 [[nodiscard]] std::string name_life(const std::string& reign, std::uint64_t sequence);
 [[nodiscard]] std::string reign_of(const std::string& life);
-// Whether it is of reign 0. Other clusters have the same.
+inline constexpr const char* earliest_reign = "0";
+// Whether it is of that reign. Other clusters and other pasts have the same, so it proves nothing of a file.
 [[nodiscard]] bool is_early(const std::string& life);
 [[nodiscard]] bool began_before(const std::string& life, const std::string& other);
 
@@ -38,10 +39,9 @@ struct Deletions {
   std::uint64_t count = 0;
   Names latest_ids;
   std::map<std::string, std::string> latest_lives;  // of those ids
-  std::set<std::string> early_ids;  // of those of reign 0, whose logs and inputs may name no life
-  // The reign that first named jobs of reign 0. A catalog that goes back to before it may give those lives to
-  // other jobs, since earlier versions used a place in the queue again.
-  std::string upgrade;
+  // The ids and the results' hashes of all those of reign 0, since their files are known by nothing else.
+  std::set<std::string> early_ids;
+  std::set<std::string> early_results;
   // Only in folders: results that are set aside, and that their id no longer means. By life, or else by
   // hash.
   Lives superseded;
@@ -61,11 +61,8 @@ struct Deletions {
   // Whether a job of that id has been deleted since `count` was `earlier`. None if that is too long ago.
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
-TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, early_ids, upgrade, superseded,
-           superseded_results)
-
-// For a record that names no life.
-[[nodiscard]] std::string name_early_life(const JobRecord& job, const Deletions& deleted);
+TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, early_ids, early_results,
+           superseded, superseded_results)
 
 // Earlier versions forgot the deletions of any older ones.
 inline constexpr std::ptrdiff_t reigns_in_one_record = 1024;

@@ -46,25 +46,21 @@ std::string segment_line(const Order& order) {
 
 void pack_result(const Order& order, const Json& done, const fs::path& folder, const ResultMail& mail,
                  const Sink& sink) {
-  // A program that was built with an earlier version states no checksums.
   std::vector<std::pair<fs::path, Blob>> pieces;
   const auto add = [&](const std::string& path, Blob stated) {
-    if (stated.hash.empty()) stated.bytes = fs::file_size(folder / path);
     return pieces.emplace_back(folder / path, std::move(stated)).second.bytes;
   };
   Json header{{"format", format_version},
               {"job", order.submission.id},
               {"life", order.life},
               {"mail", mail},
-              {"text_bytes", add(done.at("text_file"), done.value("text_blob", Blob()))},
+              {"text_bytes", add(done.at("text_file"), done.at("text_blob"))},
               {"files", Json::array()}};
-  // An earlier release did not note where a job's files came from.
-  if (!order.submission.origins.empty()) header["inputs"] = list_inputs(order.submission);
+  header["inputs"] = list_inputs(order.submission);
   if (!order.whereabouts.results.empty()) header["sources"] = digest_of_sources(order.whereabouts);
   if (!mail.emitted.empty()) header["files_emitted"] = mail.emitted.size();
   for (const Json& file : done.value("files", Json::array()))
-    header["files"].push_back(
-        {{"name", file.at("name")}, {"bytes", add(file.at("path"), file.value("blob", Blob()))}});
+    header["files"].push_back({{"name", file.at("name")}, {"bytes", add(file.at("path"), file.at("blob"))}});
   if (const Json spread = done.value("spread", Json()); !spread.is_null()) {
     header.update({{"format", format_with_segments},
                    {"segments", spread.at("segments").get<std::vector<Blob>>()},
@@ -76,12 +72,11 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, c
   sink(to_text(header) + "\n");
   for (const auto& [piece, stated] : pieces) {
     Checksum checksum;
-    (stated.hash.empty() ? read_chunks : consume_chunks)(piece, [&](std::string_view bytes) {
+    consume_chunks(piece, [&](std::string_view bytes) {
       checksum.add(bytes);
       sink(bytes);
     });
-    if (const Blob read = checksum.blob();
-        read.bytes != stated.bytes || (!stated.hash.empty() && read.hash != stated.hash))
+    if (const Blob read = checksum.blob(); read.bytes != stated.bytes || read.hash != stated.hash)
       throw std::runtime_error(piece.string() + " changed on the disk after it was written");
   }
 }

@@ -8,8 +8,7 @@
 // The two then exchange one JSON object a line over `control_fd`. A node exits when it reads end-of-file.
 //
 // Node to keeper, by "type":
-//   started      {pids: [one for each node], identity, pauses}  identity: build and numerical fingerprint.
-//                `pauses` says that it knows `pause`, and `places_inputs` that it knows placed_inputs.hpp.
+//   started      {protocol, pids: [one for each node], identity}  identity: build and numerical fingerprint
 //   progress     {tasks, waiting, ready, memory_bytes, cold_bytes, network_bytes, work_seconds, fraction,
 //                 parts, note, nodes, hot}  `fraction`, or -1, and `parts`: see troth::progress. It is sent
 //                twice a second, from the agent, so it is also the sign of life. `note` is "" or
@@ -44,7 +43,6 @@
 //   failed       {error, no_memory, no_disk}  the job's own error, which another attempt would only repeat.
 //                With `no_disk`, this machine's disk took no more evicted values.
 //   unwritten    {error}              this machine's disk did not take the result
-//   stuck        {error}              a task does not end here, and soon did on another machine
 //   diverged     {error}              a task did not repeat what it had done, so only the root is left
 //   done         {text_file, text_blob, files: [{name, path, blob}], tasks, restored_tasks, leaked_promises,
 //                 network_bytes, network_packets, peak_heap_bytes, workers, run_seconds, work_seconds,
@@ -66,7 +64,7 @@
 //                         had no dealings with others since then may write a newer part to replace its own.
 //   ask          {id, what}  the keeper passes it only to `what.domain`, if that is given
 //
-// What is asked, and the answer (older programs answer anything with {text}):
+// What is asked, and the answer:
 //   {}                        {workers, busy, unfinished, ready, held, memory_bytes, budget_bytes, task_rate,
 //                              still_seconds, running: [TASK], crowded: [{id, readers}]}
 //   {promises: [id]}          {promises: [null, or PROMISE and {readers, reader}]}
@@ -92,6 +90,7 @@
 #include "launch/input_checksums.hpp"
 #include "launch/part_progress.hpp"
 #include "launch/placed_inputs.hpp"
+#include "launch/protocol.hpp"
 
 namespace troth::launch {
 
@@ -135,6 +134,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(InputChecksums, bytes, chunks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PlacedInput, number, bytes)
 
 struct Launch {
+  int protocol = 0;  // the keeper's
   std::string job;
   std::uint32_t attempt = 1;  // from 1 to 65,535, and never used twice in a job
   std::string key;            // this attempt's secret
@@ -161,14 +161,13 @@ struct Launch {
   bool inherits_groups = false;      // an earlier attempt's may be under way
   std::uint32_t job_width = 1;       // the job has this many times the attempt's machines
   std::vector<std::string> bundles;  // of a group: the tasks and the values of each request, in turn
-  bool carries_mail = false;         // the keeper knows mail.hpp
   std::string messages_dir{};        // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
                                                 listener_fd, memory_bytes, share_bytes, crowded, inputs,
                                                 input_checksums, placed_inputs, input_socket, result_dir,
                                                 segment_line, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                carries_mail, is_trunk, inherits_groups, job_width, bundles)
+                                                protocol, is_trunk, inherits_groups, job_width, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 2;

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import select
 import shutil
 import signal
@@ -17,6 +18,7 @@ from typing import Any, Callable, TypeVar
 BIN = pathlib.Path(os.environ["TROTH_BIN"]).resolve()
 SCRIPTED_NODE = pathlib.Path(__file__).resolve().with_name("scripted_node.py")
 PATIENCE_SECONDS = 90
+PROTOCOL = int(re.findall(r"protocol = (\d+)", (SCRIPTED_NODE.parents[2] / "src/launch/protocol.hpp").read_text())[0])
 
 
 Value = TypeVar("Value")

@@ -7,30 +7,22 @@
 namespace troth::keeper {
 namespace {
 
-TEST(JobOfAnEarlierRelease, KeepsItsKeepersVariables) {
+TEST(JobEnvironment, HasNoneOfItsKeepersVariablesEvenIfItNamesNone) {
   const Environment keepers{{"LICENCE", "here"}, {"SEED", "2"}, {"OMP_NUM_THREADS", "8"}};
   const Environment given = environment_for_node({{"SEED", "1"}}, keepers);
-  EXPECT_EQ(given.at("LICENCE"), "here");
+  EXPECT_FALSE(given.contains("LICENCE"));
   EXPECT_EQ(given.at("SEED"), "1");
   EXPECT_EQ(given.at("OMP_NUM_THREADS"), "1");
-  EXPECT_FALSE(environment_for_node(base_environment(), keepers).contains("LICENCE"));
 }
 
-TEST(JobOfAnEarlierRelease, KeepsTheVariablesThatPinThreads) {
-  const Environment given = environment_for_node({{"OMP_PLACES", "cores"}}, {{"OMP_PROC_BIND", "false"}});
-  EXPECT_TRUE(given.contains("OMP_PLACES") && given.contains("OMP_PROC_BIND"));
-}
-
-TEST(JobOfAnEarlierRelease, IsFoundOnlyByTheSameCommand) {
-  const auto is_found_with = [](Environment offered) {
-    offered.merge(base_environment());
-    return is_same_job({.environment = {{"SEED", "1"}}}, {.environment = offered}, {{"MKL_CBWR", "AVX2"}});
-  };
-  EXPECT_TRUE(is_found_with({{"SEED", "1"}}));
-  EXPECT_TRUE(is_found_with({{"SEED", "1"}, {"MKL_CBWR", "AVX2"}}));
-  EXPECT_FALSE(is_found_with({{"SEED", "1"}, {"MKL_CBWR", "AVX"}}));
-  EXPECT_FALSE(is_found_with({{"SEED", "1"}, {"TZ", "CET-1"}}));
-  EXPECT_FALSE(is_found_with({{"SEED", "2"}}));
+TEST(JobEnvironment, TellsTwoJobsApartWithOrWithoutItsValues) {
+  const Submission first{.environment = {{"SEED", "1"}}};
+  Submission recorded = first;
+  withdraw_variables(recorded);
+  EXPECT_TRUE(is_same_job(recorded, first));
+  EXPECT_TRUE(is_same_job(first, recorded));
+  EXPECT_FALSE(is_same_job(recorded, {.environment = {{"SEED", "2"}}}));
+  EXPECT_FALSE(is_same_job(recorded, {.environment = {{"SEED", "1"}, {"TZ", "CET-1"}}}));
 }
 
 }  // namespace

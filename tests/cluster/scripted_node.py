@@ -5,11 +5,13 @@ It counts rounds, with a checkpoint after each, so its result is the same howeve
 """
 
 import argparse
+import ctypes
 import hashlib
 import json
 import os
 import pathlib
 import select
+import shutil
 import signal
 import socket
 import sys
@@ -17,6 +19,16 @@ import time
 from typing import Any
 
 ROUND_SECONDS = 0.2
+
+
+def blob_of(data: bytes) -> dict[str, Any]:
+    class Halves(ctypes.Structure):
+        _fields_ = (("low", ctypes.c_uint64), ("high", ctypes.c_uint64))
+
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
+    function.restype = Halves
+    halves = function(data, ctypes.c_size_t(len(data)))
+    return {"hash": f"{halves.high:016x}{halves.low:016x}", "bytes": len(data)}
 
 
 class Domain:
@@ -57,7 +69,13 @@ class Domain:
                 if message["type"] != "ask":
                     self.settled = message["epoch"]
                 elif self.machine != self.options.mute_machine:
-                    self.send("answer", id=message["id"], text=f"domain {self.index} is in a round")
+                    self.send("answer", id=message["id"], **self.answer(message["what"]))
+
+    def answer(self, what: dict[str, Any]) -> dict[str, Any]:
+        if "promises" in what:
+            return {"promises": [None] * len(what["promises"])}
+        task = {"task": f"domain {self.index} is in a round", "node": self.index, "state": "running", "seconds": 60}
+        return {"workers": 1, "busy": 1, "unfinished": 1, "running": [task], "crowded": []}
 
     def idle(self) -> None:
         while True:
@@ -100,7 +118,7 @@ class Domain:
             print("the last words", flush=True)
         cramped = len(self.machines) < options.fits_on or self.launch["memory_bytes"] < options.needs_mib << 20
         if cramped or (options.fits_only_from_root and self.restored):
-            self.send("failed", error="out of memory: live data needs more")
+            self.send("failed", error="out of memory: live data needs more", no_memory=True)
             self.idle()
         if self.machine in options.dies_on:
             os.kill(os.getpid(), signal.SIGKILL)
@@ -150,13 +168,15 @@ class Domain:
         folder = pathlib.Path(self.launch["result_dir"])
         said = self.options.say.replace("{attempt}", str(self.launch["attempt"]))
         (folder / "text").write_text(said * self.options.repeat)
-        files = [
-            {"name": "copy-of-" + os.path.basename(name), "path": path}
-            for name, path in self.launch["inputs"].items()
-        ]
+        files = []
+        for index, (name, path) in enumerate(self.launch["inputs"].items()):
+            copy = shutil.copyfile(path, folder / str(index))  # the keeper takes it away
+            blob = blob_of(copy.read_bytes())
+            files.append({"name": "copy-of-" + os.path.basename(name), "path": str(copy), "blob": blob})
         self.send(
             "done",
             text_file=str(folder / "text"),
+            text_blob=blob_of((folder / "text").read_bytes()),
             files=files,
             tasks=self.round,
             restored_tasks=self.restored,
@@ -175,7 +195,8 @@ class Domain:
             os.kill(os.getpid(), signal.SIGSTOP)
         time.sleep(1000 if self.machine == self.options.hangs_in_main else self.options.main_seconds)
         odd = self.machine == self.options.odd_machine
-        self.send("started", pids=[os.getpid()], identity="odd" if odd else "usual")
+        protocol = self.launch["protocol"] - self.options.protocols_behind
+        self.send("started", protocol=protocol, pids=[os.getpid()], identity="odd" if odd else "usual")
         if "TROTH_TRACE" in os.environ:
             event = {
                 "name": "round",
@@ -220,6 +241,7 @@ def main() -> None:
     parser.add_argument("--print-mib", type=int, default=0)
     parser.add_argument("--never-ends-its-part", action="store_true")
     parser.add_argument("--odd-machine")
+    parser.add_argument("--protocols-behind", type=int, default=0)
     parser.add_argument("--mute-machine", help="its domains answer no question")
     parser.add_argument("files", nargs="*")
     Domain(parser.parse_args()).run()

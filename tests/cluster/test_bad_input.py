@@ -10,7 +10,7 @@ import ssl
 import struct
 from typing import Any, BinaryIO, Iterator
 
-from harness import ClusterTest
+from harness import PROTOCOL, ClusterTest
 
 
 def read_frame(stream: BinaryIO) -> Any:
@@ -39,17 +39,17 @@ class BadInputTest(ClusterTest):
         self.assert_refused("credentials", "keeper", "--dir", "other", "--join", address)
         self.assert_refused("credentials", "keeper", "--dir", "bare", "--join", address)
         with self.assertRaises(OSError), self.dial(with_certificate=False) as connection:
-            request = b'{"type": "stop", "format": 1}'
+            request = b'{"type": "stop", "format": %d}' % PROTOCOL
             connection.sendall(struct.pack(">I", len(request)) + request)
             connection.recv(1)
         self.assertEqual(len(self.status()["machines"]), 1)
 
     def test_the_coordinator_keeps_its_links_for_guides(self) -> None:
         self.up()
-        request = {"type": "attach", "format": 1, "name": "new", "address": "a:1", "boot": "b", "term": 0}
+        request = {"type": "attach", "format": PROTOCOL, "name": "new", "address": "a:1", "boot": "b", "term": 0}
         for yields, expected in ((True, "reserved"), (False, "attached")):
             with self.dial() as connection, connection.makefile("rb") as stream:
-                body = json.dumps({**request, "protocol": 5, "version": {}, "yields": yields}).encode()
+                body = json.dumps({**request, "version": {}, "yields": yields}).encode()
                 connection.sendall(struct.pack(">I", len(body)) + body)
                 self.assertEqual(set(read_frame(stream)), {"boot", expected})
 
@@ -61,11 +61,11 @@ class BadInputTest(ClusterTest):
             b"[" * 100_000: "malformed",
             b'{"type":' + b"[" * 100_000 + b"]" * 100_000 + b"}": "nested too deeply",
             b'{"type": "status", "format": 99}': "version",
-            b'{"type": "dance", "format": 1}': "not a request",
-            b'{"type": "submit", "format": 5}': "submission",
-            b'{"type": "submit", "format": 1}': "version",
-            b'{"type": "wait", "format": 1, "job": "a"}': "version",
-            b'{"type": "fetch", "format": 1, "blob": {"hash": "../keeper.json"}}': "plain file name",
+            b'{"type": "dance", "format": %d}' % PROTOCOL: "not a request",
+            b'{"type": "submit", "format": %d}' % PROTOCOL: "submission",
+            b'{"type": "submit", "format": 5}': "version",
+            b'{"type": "stop", "format": 1}': "version",
+            b'{"type": "fetch", "format": %d, "blob": {"hash": "../keeper.json"}}' % PROTOCOL: "plain file name",
         }
         frames = {struct.pack(">I", len(body)) + body: words for body, words in bodies.items()}
         frames[struct.pack(">I", 2**32 - 1)] = "over the limit"

@@ -8,7 +8,7 @@ import struct
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from harness import SCRIPTED_NODE, ClusterTest, eventually
+from harness import PROTOCOL, SCRIPTED_NODE, ClusterTest, eventually
 from test_bad_input import read_frame
 
 JOBS = 1000
@@ -32,7 +32,7 @@ class QueueTest(ClusterTest):
             with link, link.makefile("rb") as stream:
                 for name in share:
                     submission = {"id": name, "command": command, "program": program, "machines": 1}
-                    body = json.dumps({"type": "submit", "format": 5, "submission": submission}).encode()
+                    body = json.dumps({"type": "submit", "format": PROTOCOL, "submission": submission}).encode()
                     reply = {}
                     while reply.get("state") in (None, "submitting"):
                         if "working" not in reply:

@@ -1,2 +1,3 @@
 troth_cluster_test(releases_test test_releases.py)
 troth_cluster_test(releases_deletions test_deletions.py)
+troth_cluster_test(releases_old_programs test_old_programs.py)

@@ -48,9 +48,7 @@ class LeftoverTest(test_releases.ReleasesTest):
     def test_a_machine_that_missed_many_deletions_drops_its_logs(self) -> None:
         self.unpack(test_releases.HERE / "e7665cb/3.tar.xz")
         self.troth("up")
-        self.release()
-        for job in ("running", "queued"):
-            self.wait(job)
+        self.cancel_unfinished()
         self.kill_machines("m0")
         blocker = self.submit("--until", self.scratch / "never")
         for _ in range(128):

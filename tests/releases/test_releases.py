@@ -14,10 +14,10 @@ import unittest
 from harness import eventually, files_with
 from isolation import isolate
 from record import ATTACHMENT, HOME, LARGE_MEBIBYTES, TEXTS, TOKENS, ReleaseCase
+from scripted_node import blob_of
 from site_etcd import SiteEtcd
 
 HERE = pathlib.Path(__file__).resolve().parent
-HELD_SUM = str(3 * sum(range(1200)))  # what program.cpp gives
 
 
 def checksum(data: bytes) -> bytes:
@@ -27,13 +27,7 @@ def checksum(data: bytes) -> bytes:
 
 
 def blob_hash(data: bytes) -> str:
-    class Halves(ctypes.Structure):
-        _fields_ = (("low", ctypes.c_uint64), ("high", ctypes.c_uint64))
-
-    function = ctypes.CDLL("libxxhash.so.0").XXH3_128bits
-    function.restype = Halves
-    halves = function(data, ctypes.c_size_t(len(data)))
-    return f"{halves.high:016x}{halves.low:016x}"
+    return str(blob_of(data)["hash"])
 
 
 class ReleasesTest(ReleaseCase):
@@ -72,7 +66,18 @@ class ReleasesTest(ReleaseCase):
             packed.extractall(HOME)
         self.give_credentials()
 
-    def assert_opens(self, archive: pathlib.Path, resumed_result: str = "hello") -> None:
+    def assert_too_old(self, job: str) -> None:
+        listed = self.job(job)
+        self.assertEqual(listed["state"], "held")
+        self.assertRegex(listed["waiting"], "too old .* rebuild that and submit it again")
+        for command in ("resume", "wait"):
+            self.assert_refused(listed["waiting"], command, "--dir", self.dir, job)
+
+    def cancel_unfinished(self) -> None:
+        for job in ("running", "queued"):
+            self.troth("cancel", job)
+
+    def assert_opens(self, archive: pathlib.Path) -> None:
         self.unpack(archive)
         said = json.loads((HOME / "said.json").read_text())
         self.troth("up", *["--restored"] * self.notes_its_home())
@@ -89,18 +94,20 @@ class ReleasesTest(ReleaseCase):
                 self.assertEqual(self.wait(then["id"], then["state"])["result"], TEXTS.get(then["id"]))
         self.assertEqual(self.troth("logs", "short"), said["logs"])
 
-        self.release()
-        resumed = self.wait("running")
-        self.assertGreater(resumed["restored_tasks"], 0)
-        self.assertEqual(resumed["result"], resumed_result)
-        self.wait("queued")
-        for job, text in {**TEXTS, "queued": "hello"}.items():
+        for job, text in TEXTS.items():
             self.assertEqual(self.troth("result", job, "--out", job), text + "\n")
-        for job in ("long", "queued"):
-            self.assertEqual((self.scratch / job / "copy-of-attachment").read_bytes(), ATTACHMENT)
+        self.assertEqual((self.scratch / "long/copy-of-attachment").read_bytes(), ATTACHMENT)
+
+        self.release()
+        self.wait(self.submit())
+        for job in ("running", "queued"):
+            self.assert_too_old(job)
+        self.assertIn(ATTACHMENT, [file.read_bytes() for file in self.dir.glob("machines/*/kept/*/queued.*")])
+        self.cancel_unfinished()
         self.assertIn("short", self.troth("jobs"))
         self.troth("delete", "--all")
         self.assertEqual(self.status()["jobs"], [])
+        eventually("their files have gone", lambda: not list(self.dir.glob("machines/*/kept/*/*")))
         self.troth("down")
 
     def test_0_1_0_with_its_catalog_in_a_file(self) -> None:
@@ -113,49 +120,49 @@ class ReleasesTest(ReleaseCase):
         self.assert_opens(HERE / "0.1.0/3.tar.xz")
 
     def test_0_2_0_with_its_catalog_in_a_file(self) -> None:
-        self.assert_opens(HERE / "0.2.0/1.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "0.2.0/1.tar.xz")
 
     def test_0_2_0_with_a_mirrored_catalog(self) -> None:
-        self.assert_opens(HERE / "0.2.0/2.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "0.2.0/2.tar.xz")
 
     def test_0_2_0_with_its_catalog_in_etcd(self) -> None:
-        self.assert_opens(HERE / "0.2.0/3.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "0.2.0/3.tar.xz")
 
     def test_e7665cb_with_its_catalog_in_a_file(self) -> None:
-        self.assert_opens(HERE / "e7665cb/1.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "e7665cb/1.tar.xz")
 
     def test_e7665cb_with_a_mirrored_catalog(self) -> None:
-        self.assert_opens(HERE / "e7665cb/2.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "e7665cb/2.tar.xz")
 
     def test_e7665cb_with_its_catalog_in_etcd(self) -> None:
-        self.assert_opens(HERE / "e7665cb/3.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "e7665cb/3.tar.xz")
 
     def test_4e8ca06_with_its_catalog_in_a_file(self) -> None:
-        self.assert_opens(HERE / "4e8ca06/1.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "4e8ca06/1.tar.xz")
 
     def test_4e8ca06_with_a_mirrored_catalog(self) -> None:
-        self.assert_opens(HERE / "4e8ca06/2.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "4e8ca06/2.tar.xz")
 
     def test_4e8ca06_with_its_catalog_in_etcd(self) -> None:
-        self.assert_opens(HERE / "4e8ca06/3.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "4e8ca06/3.tar.xz")
 
     def test_180993d5_with_its_catalog_in_a_file(self) -> None:
-        self.assert_opens(HERE / "180993d5/1.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "180993d5/1.tar.xz")
 
     def test_180993d5_with_a_mirrored_catalog(self) -> None:
-        self.assert_opens(HERE / "180993d5/2.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "180993d5/2.tar.xz")
 
     def test_180993d5_with_its_catalog_in_etcd(self) -> None:
-        self.assert_opens(HERE / "180993d5/3.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "180993d5/3.tar.xz")
 
     def test_6777516b_with_its_catalog_in_a_file(self) -> None:
-        self.assert_opens(HERE / "6777516b/1.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "6777516b/1.tar.xz")
 
     def test_6777516b_with_a_mirrored_catalog(self) -> None:
-        self.assert_opens(HERE / "6777516b/2.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "6777516b/2.tar.xz")
 
     def test_6777516b_with_its_catalog_in_etcd(self) -> None:
-        self.assert_opens(HERE / "6777516b/3.tar.xz", HELD_SUM)
+        self.assert_opens(HERE / "6777516b/3.tar.xz")
 
     def assert_has_talked(self, job: str, mebibytes: int) -> None:
         out = self.scratch / "out"
@@ -178,18 +185,14 @@ class ReleasesTest(ReleaseCase):
         self.unpack(archive)
         self.assert_has_talked("talked", LARGE_MEBIBYTES)
         self.troth("up", "--restored")
-        (self.scratch / "second").write_text("second ")
-        self.troth("send", "talking", "second", "second")
-        self.release()
         for job in ("talking", "groups"):
-            self.troth("resume", job)
-            report = self.wait(job)
-            self.assertGreater(report["restored_tasks"], 0)
-        self.assertEqual(report["result"], "11")
+            self.assert_too_old(job)
+        self.assertEqual(self.job("talking")["messages"], 1)
+        self.assert_refused("too old", "result", "--dir", self.dir, "talking", "--follow", "--out", "so-far")
+        self.assertEqual((self.scratch / "so-far/reply-first").read_text(), f"first {TOKENS['talking']}")
         for command in ("status", "down"):
             self.troth(command)
             self.assert_has_talked("talked", LARGE_MEBIBYTES)
-            self.assert_has_talked("talking", 1)
 
     def test_the_variables_that_180993d5_left_in_its_catalog_are_cleared(self) -> None:
         def is_in_catalog(job: str) -> bool:
@@ -199,9 +202,6 @@ class ReleasesTest(ReleaseCase):
         self.assertTrue(all(map(is_in_catalog, TOKENS)))
         self.troth("up", "--restored")
         eventually("only the held job's are left", lambda: list(filter(is_in_catalog, TOKENS)) == ["talking"])
-        program = shutil.copy(next(self.dir.glob("machines/*/kept/*/groups.*")), HOME / "program")
-        self.take_recorders_variables()
-        self.submit_talk(program, "talked", LARGE_MEBIBYTES)  # which is still the same job
         self.troth("cancel", "talking")
         self.troth("delete", "talking")
         eventually("no file has them", lambda: not files_with(TOKENS["talking"], self.dir))
@@ -290,9 +290,7 @@ class ReleasesTest(ReleaseCase):
         later = source.with_name(f"later.{blob_hash(content)}")
         later.write_bytes(content)
         self.troth("up")
-        self.release()
-        for job in ("running", "queued"):
-            self.wait(job)
+        self.cancel_unfinished()
         self.troth("delete", "--all")
         eventually("the others are gone", lambda: set(self.folder("m0").glob("kept/*/*")) <= {later})
         self.assertEqual(later.read_bytes(), content)
@@ -302,8 +300,7 @@ class ReleasesTest(ReleaseCase):
         catalog = self.folder("m0") / "catalog"
         shutil.copytree(catalog, self.scratch / "earlier")
         self.troth("up")
-        for note in ("owners/short.lives", "standing"):
-            eventually("it has noted its job", (self.folder("m0") / note).exists)
+        eventually("it has heard what stands", (self.folder("m0") / "standing").exists)
         self.troth("down")
         # As if that version had deleted `prior` after the backup, and then given its place to `short`.
         shutil.rmtree(catalog)
@@ -316,7 +313,7 @@ class ReleasesTest(ReleaseCase):
         self.troth("delete", "prior", "long")
         eventually("files have been released", lambda: not list(self.folder("m0").glob("kept/*/long.*")))
         self.troth("down")
-        self.assertEqual(self.troth("result", "short"), TEXTS["short"] + "\n")
+        self.assertEqual(self.troth("result", "short@" + digest.decode()), TEXTS["short"] + "\n")
 
     def test_a_result_that_was_deleted_before_folders_named_their_cluster_is_not_read(self) -> None:
         self.unpack(HERE / "0.2.0/3.tar.xz")
@@ -333,11 +330,20 @@ class ReleasesTest(ReleaseCase):
         self.assert_refused("was deleted", "result", "--dir", self.dir, "gone")
         self.assertEqual(self.troth("result", "short"), TEXTS["short"] + "\n")
 
-    def test_a_job_that_an_earlier_version_gave_a_deleted_jobs_place_is_kept(self) -> None:
+    def delete_short_and_leave_no_other_converted(self) -> None:
+        """As the releases did that named a job's life only in memory."""
         self.unpack(HERE / "e7665cb/1.tar.xz")
         self.troth("up")
         self.troth("delete", "short")
         self.troth("down")
+        for file in self.folder("m0").glob("catalog/records*"):
+            before = file.read_bytes()[16:]
+            covered = before.replace(b'"life":"0-2"', b'"life":""   ')
+            self.assertNotEqual(covered, before)
+            file.write_bytes(checksum(covered) + covered)
+
+    def test_a_job_that_an_earlier_version_gave_a_deleted_jobs_place_is_kept(self) -> None:
+        self.delete_short_and_leave_no_other_converted()
         # As if the second job had been deleted, and that version had then taken `long` as the second.
         for file in self.folder("m0").glob("catalog/records*"):
             before = file.read_bytes()[16:]
@@ -352,10 +358,7 @@ class ReleasesTest(ReleaseCase):
         self.assertEqual(self.job("long"), {})
 
     def test_a_deletion_that_was_recorded_just_before_its_coordinator_died_is_finished(self) -> None:
-        self.unpack(HERE / "e7665cb/1.tar.xz")
-        self.troth("up")
-        self.troth("delete", "short")
-        self.troth("down")
+        self.delete_short_and_leave_no_other_converted()
         for file in self.folder("m0").glob("catalog/records*"):
             covered = file.read_bytes()[16:].replace(b"[[1,1]]", b"[[1,2]]").replace(b'"short":"0-1"', b' "long":"0-2"')
             file.write_bytes(checksum(covered) + covered)

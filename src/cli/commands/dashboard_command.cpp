@@ -59,18 +59,13 @@ void run(const DashboardOptions& options) {
     const Instant arrived = keeper::now();
     const std::unique_lock turn(asking, 8s);
     if (!turn) throw std::runtime_error("the cluster is slow to answer");
-    try {
-      // Without a coordinator, every request has the same answer.
-      if (latest_at < arrived || (request != latest_request && !latest.contains("again"))) {
-        latest = client.try_call("overview", request, 1s);
-        latest_request = request;
-        latest_at = keeper::now();
-      }
-      return keeper::overview_text(latest);
-    } catch (const keeper::Refusal& refusal) {
-      throw std::runtime_error(
-          fmt::format("the keepers may be older than this troth, and need a restart: {}", refusal.what()));
+    // Without a coordinator, every request has the same answer.
+    if (latest_at < arrived || (request != latest_request && !latest.contains("again"))) {
+      latest = client.try_call("overview", request, 1s);
+      latest_request = request;
+      latest_at = keeper::now();
     }
+    return keeper::overview_text(latest);
   };
   const bool keeps = !options.keep.empty();
   // A service may start before its cluster, but a person should hear of a wrong folder at once.

@@ -123,13 +123,10 @@ std::uint64_t claim_all(Claimant& claimant, const keeper::Tls& tls, const Json& 
   };
   const auto require_enough = [&](const Failures& unable) {
     if (unable.empty()) return;
-    const auto is_older = [](const auto& each) { return each.second.ends_with("is not a request"); };
     const bool can_force = unable.size() < machines.size() && 2 * claimant.reached() > machines.size();
     if (force && can_force) return;
-    const char* const remedy = std::ranges::any_of(unable, is_older)
-                                   ? "those keepers are older than this troth, so restart them first"
-                               : can_force ? "mend that, or give --force"
-                                           : "mend that, since too few are left to go on";
+    const char* const remedy =
+        can_force ? "mend that, or give --force" : "mend that, since too few are left to go on";
     throw std::runtime_error(
         fmt::format("{} cannot take new credentials, so nothing was changed; {}", listed(unable), remedy));
   };

@@ -144,7 +144,7 @@ void SshSession::hang_up() {
 }
 
 void SshSession::send(Json message) {
-  message["format"] = keeper::format_version;
+  message["format"] = launch::protocol;
   const std::string line = line_of(message);
   asked_ = now();
   if (stage_ != Stage::settled) unanswered_ += line;
@@ -235,7 +235,7 @@ std::optional<Json> hear_launcher(const std::function<bool()>& goes_on) {
   const std::optional<std::string> line = read_line(goes_on);
   if (!line) return std::nullopt;
   Json message = Json::parse(*line, nullptr, false);
-  if (!message.is_object() || message["format"] != keeper::format_version) {
+  if (!message.is_object() || message["format"] != launch::protocol) {
     throw std::runtime_error("its troth is of another version");
   }
   return message;

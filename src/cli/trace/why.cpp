@@ -230,8 +230,6 @@ void inquire(Client& client, const std::string& id, const std::string& group) {
   const Findings survey = inquiry.ask_all(Json::object());
   const std::map<std::string, std::string> silent_at_first = inquiry.silent();
   say_silent(inquiry, silent_at_first, "the job waits for");
-  // Programs that were built with an older Troth answer in their own words.
-  for (const auto& [domain, text] : survey.texts) print_text(text);
   if (survey.load.workers != 0 && !inquiry.is_outdated()) {
     Explainer explainer(inquiry, survey);
     explainer.say_load();

@@ -49,7 +49,7 @@ TROTH_JSON(Presence, address, boot, state, failure_domain)
 
 // The catalog's record of who coordinates. Every write to the catalog is conditional on it.
 struct Leader {
-  int format = keeper_protocol;
+  int format = launch::protocol;  // a keeper of an earlier one stops when it reads this
   std::uint64_t term = 0;
   std::string machine;
   std::string boot;

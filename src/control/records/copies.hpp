@@ -71,9 +71,8 @@ struct KeepRequest {
   bool accepted = true;          // the catalog has the job
   std::vector<Blob> unrecorded;  // letters that the catalog lacks
   bool reread = false;           // copies that it has count only once they have been read
-  std::string upgrade;           // as in Deletions
 };
 TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, accepted,
-           unrecorded, reread, upgrade)
+           unrecorded, reread)
 
 }  // namespace troth::keeper

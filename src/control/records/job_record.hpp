@@ -33,6 +33,7 @@ TROTH_JSON(Setback, since, tasks, longest_task_seconds)
 // The catalog's record of a job. Its size is bounded, whatever the cluster's.
 struct JobRecord {
   int format = format_version;
+  int protocol = 0;  // of the cluster that accepted it, and so of its program
   Submission submission;
   std::string life;  // tells the job from every other that has had its id; see folder/lives.hpp
   std::uint64_t sequence = 0;
@@ -71,8 +72,6 @@ struct JobRecord {
   GroupTally earlier_groups;       // the events of those before it
   std::uint64_t groups_saved = 0;  // at least this many have their results in the checkpoint
   std::string ungrouped;           // why it has none any longer, or ""
-  bool places_inputs =
-      false;  // large ones stay on their holders, which a program of an earlier release cannot bear
   std::uint64_t undone_tasks = 0;  // just past where it last went back for its histories
   double watched_since = 0;        // by the Turn; or 0
   Setback setback;
@@ -86,12 +85,17 @@ TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, e
            peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
            checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
            earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, places_inputs,
+           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, protocol,
            exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
            groups_saved, setback, lessons, child_deaths)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";
+}
+
+// Such a job can never run. It is held until it is cancelled.
+inline bool is_too_old(const JobRecord& job) {
+  return job.protocol != launch::protocol && !has_ended(job.state);
 }
 
 }  // namespace troth::keeper

@@ -32,7 +32,6 @@ TROTH_JSON(Member, name, address, boot, dir, pid, nodes, workers, cores, host, m
 enum class Trouble {
   none,
   damaged,      // this machine's copy of the program or an input is, so nothing that it did counts
-  no_placing,   // the program is of an earlier release, and needs a copy of every input
   failed,       // another attempt would only repeat it
   no_memory,    // as it would on these machines, from this checkpoint
   crashed,      // `subject` is the task
@@ -90,7 +89,6 @@ struct Share {
   std::vector<std::uint64_t> part_bytes;  // of memory, for each of `parts`; 0 if the program does not say
   std::uint64_t domain_memory_bytes = 0;
   bool started = false;
-  bool pauses = false;  // its program follows Signal::paused
   std::string identity;
   std::vector<int> pids;
   std::vector<int> group_pids;
@@ -106,7 +104,7 @@ struct Share {
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
            identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
-           pauses, segments, has_group)
+           segments, has_group)
 
 struct Report {
   Member member;

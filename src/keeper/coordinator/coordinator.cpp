@@ -13,6 +13,7 @@
 #include "keeper/coordinator/files/stored_deletions.hpp"
 #include "keeper/coordinator/job_page.hpp"
 #include "keeper/coordinator/machines/stalled_account.hpp"
+#include "keeper/coordinator/old_records.hpp"
 
 namespace troth::keeper {
 
@@ -139,20 +140,14 @@ Coordinator::Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& c
   board[catalog_key] = catalog.news();  // those who join before the first tick may never get another board
   if (stored.tainted_era > 0) board[tainted_era_key] = stored.tainted_era;
   for (const std::string& key : stored.stray_keys) ledger_.write(key, std::nullopt, [] {});
-  const auto is_unnamed = [](const JobRecord& record) { return record.life.empty(); };
-  if (deleted_.upgrade.empty() && std::ranges::any_of(stored.jobs, is_unnamed)) {
-    deleted_.upgrade = reign_;
-    write_deletions(ledger_, deleted_);
-  }
-  leadership_.upgrade = deleted_.upgrade;
   for (JobRecord& record : stored.jobs) {
     const std::string id = record.submission.id;
-    if (record.life.empty()) record.life = name_early_life(record, deleted_);
     if (deleted_.lives.contains(record.life)) {
       submission_bytes_ -= to_text(record.submission).size();
       erase_job(ledger_, record, [] {});
       continue;
     }
+    if (stored.converted.contains(id)) write_job(ledger_, record, false, [] {});
     const std::uint64_t sequence = record.sequence;
     std::vector<MailPage>& mail = stored.mail[record.life];
     Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true, std::move(mail)));
@@ -351,6 +346,8 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
         reply);
   }
   if (type == "delete") return remove(*job, reply);
+  if ((type == "resume" || type == "post") && is_too_old(job->record()))
+    return reply_if_current(refusal(advice_on_too_old(job->record())), reply);
   if (type == "post" || type == "letters") {
     const Reply confirmed = [this, reply](const Json& answer) { reply_from_catalog(answer, reply); };
     return mail_desk_.take(*job, request, job->ended() ? confirmed : reply);
@@ -621,25 +618,26 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
   if (!job) {
     const std::uint64_t sequence = ++last_sequence_;
     job = std::make_unique<Job>(leadership_,
-                                JobRecord{.submission = submission,
+                                JobRecord{.protocol = launch::protocol,
+                                          .submission = submission,
                                           .life = name_life(reign_, sequence),
                                           .sequence = sequence,
                                           .submitted_at = unix_seconds(),
                                           .held = request.value("held", false),
                                           .attempts = resumption.checkpoint.attempt,
                                           .checkpoint = resumption.checkpoint,
-                                          .identity = resumption.identity,
-                                          .places_inputs = resumption.checkpoint.attempt == 0},
+                                          .identity = resumption.identity},
                                 false);
     queue_.add(*job);
     active_[sequence] = job.get();
     submission_bytes_ += to_text(submission).size();
   }
+  if (is_too_old(job->record())) return reply_if_current(refusal(advice_on_too_old(job->record())), reply);
   const auto is_later_namesake = [&](const auto& input) {
     const Job* const source = leadership_.find_job(input.second.job);
     return source != nullptr && source->record().sequence > job->record().sequence;
   };
-  if (!is_same_job(job->record().submission, submission, own_environment()) ||
+  if (!is_same_job(job->record().submission, submission) ||
       std::ranges::any_of(submission.sources, is_later_namesake)) {
     return reply_if_current(
         refusal(fmt::format("job {} exists, with another program, arguments, inputs or environment",
@@ -723,6 +721,7 @@ std::string Coordinator::catalog_problem() const {
 Json Coordinator::summary_of(const Job& job) const {
   Json summary = job.summary();
   queue_.explain(job, summary);
+  if (job.cannot_end()) summary.update({{"waiting", advice_on_too_old(job.record())}, {"too_old", true}});
   if (repairer_.is_of_past(summary.value("discarded_result", ""))) summary.erase("discarded_result");
   if (!job.accepted())
     summary.update(

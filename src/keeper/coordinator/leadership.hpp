@@ -35,7 +35,6 @@ struct Leadership {
       find_job;  // by ID or ID@LIFE; null unless it is accepted
   std::function<void(const std::string& token)> abandon_segments;  // those of an attempt that has stopped
   Stamp stamp;
-  std::string upgrade;  // as in Deletions
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();
   CopyRota rota;
   Duration commit_gap{};  // the least time between two checkpoints of one job

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "control/variables_file.hpp"
+#include "keeper/coordinator/files/stored_deletions.hpp"
+#include "keeper/coordinator/old_records.hpp"
 
 namespace troth::keeper {
 
@@ -59,6 +61,7 @@ StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
   for (const catalog::Record& record : records) {
     if (record.key.starts_with(piece_prefix)) pieces[record.key] = record.value;
   }
+  const Deletions deleted = read_stored_deletions(records);
   StoredJobs stored;
   for (const catalog::Record& record : records) {
     if (!record.key.starts_with(job_prefix)) continue;
@@ -72,6 +75,7 @@ StoredJobs read_jobs(const std::vector<catalog::Record>& records) {
       pieces.erase(piece_key(job.life, index));
     }
     if (!text.empty()) job.submission = Json::parse(text);
+    if (convert(job, deleted)) stored.converted.insert(job.submission.id);
   }
   for (const auto& [key, piece] : pieces) stored.stray_keys.push_back(key);
   std::set<std::string> lives;
@@ -111,7 +115,7 @@ std::vector<catalog::Write> forget_ended_jobs_values(const std::vector<catalog::
   StoredJobs stored = read_jobs(records);
   for (JobRecord& job : stored.jobs) {
     if (!has_ended(job.state) || !has_values(job.submission)) continue;
-    forget_values(job.submission);
+    withdraw_variables(job.submission);
     // A coordinator may outlast the era, so their number stays.
     const std::size_t pieces = job.stored_pieces.value_or(0);
     const std::string text = to_text(job.submission);

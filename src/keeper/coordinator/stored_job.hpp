@@ -14,8 +14,9 @@ namespace troth::keeper {
 [[nodiscard]] std::vector<KeptFile> kept_files(const JobRecord& record);
 
 struct StoredJobs {
-  std::vector<JobRecord> jobs;                        // one that an earlier version wrote has no life
-  Names stray_keys;                                   // of pieces that have no record
+  std::vector<JobRecord> jobs;
+  std::set<std::string> converted;  // the ids of those that the catalog has in an earlier form
+  Names stray_keys;                 // of pieces that have no record
   std::map<std::string, std::vector<MailPage>> mail;  // by life
 
   // With those of its mail.

@@ -104,11 +104,13 @@ bool Election::greet() {
     std::this_thread::sleep_for(share_of(allowance_for(machine_.config.founding_machines) / 2));
   const bool is_first = std::exchange(greeted_at_, now()) == Instant();
   std::size_t strangers = 0;
+  std::string other_version;
   const auto answers = [&](const std::string& address) {
     try {
       return (is_new && greet_guide_from(address)) || say_hello(address, false);
     } catch (const NetworkError& error) {
       if (error.cause() == NetworkError::Cause::stranger) ++strangers;
+      if (error.cause() == NetworkError::Cause::other_version) other_version = error.what();
       if (error.cause() == NetworkError::Cause::foreign && !rejoin_through(address, machine_, catalog_) &&
           foreigners_.insert(address).second)
         log_line(error.what());
@@ -116,6 +118,8 @@ bool Election::greet() {
     }
   };
   greeted_ = addresses.empty() || std::ranges::any_of(addresses, answers);
+  // A keeper that the upgrade has missed must not stop those that run.
+  if (!greeted_ && !other_version.empty() && (is_new || is_first)) throw Expelled(other_version);
   // Once a member runs, one stranger may just have taken a dead peer's port.
   const std::size_t tolerated = is_new || is_first ? 0 : 1;
   if (strangers <= tolerated || strangers < addresses.size() || machine_.rekeyed) return greeted_;
@@ -146,11 +150,8 @@ bool Election::say_hello(const std::string& address, bool referred) {
                                             {"boot", machine_.self.boot},
                                             {"address", machine_.self.address},
                                             {"contact", catalog_.contact()},
-                                            {"referred", referred},
-                                            {"protocol", keeper_protocol}});
+                                            {"referred", referred}});
   throw_if_expelled(answer);
-  if (answer.value("hears_coordinator", false) && answer.value("protocol", 1) != keeper_protocol)
-    throw Expelled(other_version_problem);
   if (answer.at("boot") == machine_.self.boot) {
     own_addresses_.push_back(address);
     return false;
@@ -268,7 +269,7 @@ bool Election::read_leader() {
   if (lookup.status != Status::ok) return false;
   const Leader leader =
       lookup.record.version == catalog::absent ? Leader{} : Json::parse(lookup.record.value).get<Leader>();
-  if (leader.format > keeper_protocol)
+  if (leader.format > launch::protocol)
     throw std::runtime_error("the catalog was written by another version of Troth");
   if (leader.term != leader_.term) {
     failures_ = 0;
@@ -315,7 +316,6 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
   Json request{{"name", machine_.self.name},
                {"address", machine_.self.address},
                {"boot", machine_.self.boot},
-               {"protocol", keeper_protocol},
                {"term", leader_.term},
                {"version", machine_.loop.ask([&] { return tree_.version(); })},
                {"insists", failures_ > 2},
@@ -329,9 +329,6 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
       throw_if_expelled(answer);
       if (hop == 0 && !expected_boot.empty() && answer.at("boot") != expected_boot) return Answer::gone;
       if (answer.contains("attached")) {
-        if (answer["attached"] != keeper_protocol && !was_admitted_) throw Expelled(other_version_problem);
-        // An earlier version has been elected since the greeting. Once replaced, it cannot stand again.
-        if (answer["attached"] != keeper_protocol) return Answer::gone;
         follow(parent, address);
         return Answer::followed;
       }
@@ -341,6 +338,8 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
       address = answer["relay"];
       timeout = usual_timeout + allowance_;
     } catch (const NetworkError& error) {
+      // If it has been elected since the greeting, it is replaced, and cannot stand again.
+      if (error.cause() == NetworkError::Cause::other_version && !was_admitted_) throw Expelled(error.what());
       if (hop > 0) break;
       return error.cause() == NetworkError::Cause::silent ? Answer::silent : Answer::gone;
     }

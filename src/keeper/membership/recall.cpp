@@ -64,8 +64,7 @@ void Recall::say_hello(Connection& keeper, bool forgotten, bool missed) const {
                         {"boot", self.boot},
                         {"contact", catalog_.contact()},
                         {"forgotten", forgotten},
-                        {"missed", missed},
-                        {"protocol", keeper_protocol}});
+                        {"missed", missed}});
 }
 
 bool Recall::is_listed(const std::string& name, const std::string& address) const {

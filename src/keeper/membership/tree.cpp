@@ -75,7 +75,6 @@ Json Tree::admit(const LinkPointer& child, const Json& request) {
       std::ranges::count(pulse_.path, request.at("name").get<std::string>()) > 0) {
     return answer;
   }
-  if (request.value("protocol", 1) != keeper_protocol) return {{"expelled", other_version_problem}};
   if (children_.size() >= (request.value("insists", false) ? 2 * fan_out : fan_out)) {
     // The caller may be here because one of these has just fallen silent.
     const auto next = [&] { return children_[next_relay_++ % children_.size()]; };
@@ -85,7 +84,7 @@ Json Tree::admit(const LinkPointer& child, const Json& request) {
     answer["relay"] = relay->address;
     return answer;
   }
-  answer["attached"] = keeper_protocol;
+  answer["attached"] = true;
   children_.push_back(child);
   child->connection->post(encode_frame(answer));
   child->connection->post(encode_frame({{"whole", board_}, {"version", version_}, {"pulse", pulse_}}));

@@ -17,10 +17,6 @@
 
 namespace troth::keeper {
 
-inline constexpr const char* other_version_problem =
-    "the cluster runs another version of Troth; give every machine the same, and if that is the newer, run "
-    "`troth down` first";
-
 class Tree final : public TreeRoot {
  public:
   Tree(Machine& machine, std::function<void(const Names& changed_keys)> on_board);

@@ -13,6 +13,7 @@
 #include "control/job_environment.hpp"
 #include "control/policy.hpp"
 #include "control/process.hpp"
+#include "control/program_version.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/membership/probe.hpp"
@@ -53,7 +54,7 @@ std::string checked_text(const fs::path& file, const Json& done) {
   std::string text = read_whole_file(file);
   Checksum checksum;
   checksum.add(text);
-  if (checksum.blob().hash != done.value("text_blob", checksum.blob()).hash)
+  if (checksum.blob().hash != done.at("text_blob").get<Blob>().hash)
     throw std::runtime_error(file.string() + " changed on the disk after it was written");
   return text;
 }
@@ -292,6 +293,7 @@ void Attempt::finish() {
 
 void Attempt::on_message(Domain& domain, const Json& message) {
   domain.quiet_ticks = 0;
+  if (domain.is_refused) return;
   const std::string type = message.at("type");
   if (salvage_) {
     if (type == "salvaged") on_salvaged(domain, message);
@@ -325,14 +327,12 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     complain(verdict_on_child(message, machine_.groups.has_notice()));
   } else if (type == "failed") {
     const std::string error = message.at("error");
-    // Programs of earlier releases give only the runtime's words.
-    const bool no_memory = message.value("no_memory", error.starts_with("out of memory: live data needs"));
-    const Trouble own = no_memory ? Trouble::no_memory : Trouble::failed;
+    const Trouble own = message.value("no_memory", false) ? Trouble::no_memory : Trouble::failed;
     complain(
         {domain.started ? own : Trouble::no_start, error, message.value("no_disk", false) ? "disk" : ""});
   } else if (type == "unwritten") {
     complain({Trouble::unfit, "cannot write the result: " + message.at("error").get<std::string>()});
-  } else if (type == "stuck" || type == "value_lost") {
+  } else if (type == "value_lost") {
     complain({Trouble::unfit, message.at("error")});
   } else if (type == "diverged") {
     complain({Trouble::bad_part, message.at("error"), whole_checkpoint});
@@ -392,10 +392,11 @@ void Attempt::on_crashed(const Domain& domain, const Json& message) {
 }
 
 void Attempt::on_started(Domain& domain, const Json& message) {
+  if (message.value("protocol", 0) != launch::protocol) {
+    domain.is_refused = true;
+    return complain({Trouble::failed, describe_other_version(order_.submission.command.front())});
+  }
   domain.started = true;
-  if (prepared_->input_server && !message.value("places_inputs", false))
-    return complain({Trouble::no_placing, "its program was built with an earlier version of Troth"});
-  share_.pauses = message.value("pauses", false);
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);
   if (domain.pids.size() < domain.slot.nodes) {
@@ -469,7 +470,7 @@ void Attempt::on_done(const Json& message) {
       figures.erase(key);
     const fs::path text = folder / message.at("text_file").get<std::string>();
     if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
-    if (message.contains("text_blob")) figures["result_text_blob"] = message["text_blob"];
+    figures["result_text_blob"] = message.at("text_blob");
     figures["result_files"] = message.value("files", Json::array()).size();
     MailCarrier carrier(machine, {.job = order.submission.id, .life = order.life, .over = over});
     const ResultMail mail =
@@ -555,7 +556,6 @@ void Attempt::audit(Occasion occasion, const Action& then) {
   });
 }
 
-// A program of an earlier release answers for no promises, and lists no libraries.
 void Attempt::check_here(const AttemptAudit::Then& then) {
   const auto is_in_doubt = [this] { return spoiled() || held_.trouble != Trouble::none || salvage_; };
   if (is_in_doubt()) return then(std::nullopt);

@@ -54,7 +54,7 @@ std::string first_damaged(BlobStore& blobs, const Submission& submission, const 
     return obtained == prepared.obtained.end() || blobs.is_intact(blob, obtained->second);
   };
   if (!is_intact(submission.program)) return submission.command.front();
-  // Nodes check their inputs as they read them, except for standard input, and except in older programs.
+  // Nodes check their inputs as they read them, except for standard input.
   if (occasion != Occasion::failure && !submission.inputs.contains(launch::standard_input) &&
       !submission.inputs.contains(beginning_of_input))
     return "";
@@ -199,6 +199,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       attempt_(order.attempt),
       prepared_(std::move(prepared)) {
   Json common = launch::Launch{
+      .protocol = launch::protocol,
       .job = submission_.id,
       .attempt = layout.attempt,
       .key = layout.key,
@@ -222,8 +223,7 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .is_trunk = order.is_trunk,
       .inherits_groups = order.inherits_groups,
       .job_width = order.job_width,
-      .bundles = order.bundles,
-      .carries_mail = true};
+      .bundles = order.bundles};
   common.erase("domain");
   common_ = to_text(common).substr(1);
 }

@@ -72,7 +72,7 @@ Json FileRequests::keep(const KeepRequest& request) {
     (void)machine_.blobs.sound_among(names);  // the others are no longer trusted
   }
   const std::string& job = request.job;
-  const std::string life = noted_life(request.life, request.upgrade);
+  const std::string& life = request.life;
   spent_inputs_.note_present(request.life, request.stamp.term);
   // A later job of that id may own some of the same files.
   const auto is_deleted = [&] { return spent_inputs_.is_deleted(request.life); };
@@ -101,7 +101,7 @@ Json FileRequests::keep(const KeepRequest& request) {
         paths.pop_back();
         break;
       }
-      if (!request.is_result || is_early(life)) nameless.push_back(blob.hash);
+      if (!request.is_result) nameless.push_back(blob.hash);
       if (node == 0 && request.is_result && !is_early(life))
         machine_.annex_notes.add(job, life, blob.hash, path);
       if (paths[node].empty()) paths[node] = path;
@@ -177,8 +177,7 @@ Json FileRequests::release(const Json& request) {
     if (request.contains("remade"))
       revoke_deletions(machine_.dir(), {.old_results = request["remade"]}, {}, request["remade"]);
     if (request.contains("standing"))
-      note_standing(machine_.dir(),
-                    {machine_.identity.id(), request["standing"], request.value("upgrade", "")});
+      note_standing(machine_.dir(), {machine_.identity.id(), request["standing"]});
   } catch (const std::system_error& error) {
     log_line(std::string("cannot note which jobs are deleted: ") + error.what());
     answer["unnoted"] = true;

@@ -118,19 +118,12 @@ Json MembershipRequests::hello(const Json& request) {
   const std::string cluster = machine_.identity.await(request.value("referred", false) ? 2s : 0s);
   if (cluster.empty()) return {{"boot", machine_.self.boot}};
   const bool hears_coordinator = machine_.loop.ask([&] { return tree_.hears_coordinator(); });
-  if (hears_coordinator && request.value("protocol", 1) != keeper_protocol)
-    return {{"expelled", other_version_problem}};
   const std::string guide =
       request.value("referred", false) ? machine_.self.address : guide_for(request.value("address", ""));
   machine_.loop.ask([&] { greeters_[request.at("name")] = request.value("address", ""); });
   if (guide.empty()) catalog_.introduce(request.at("contact"));
-  return {{"boot", machine_.self.boot},
-          {"cluster", cluster},
-          {"contact", catalog_.contact()},
-          {"catalog", catalog_.news()},
-          {"guide", guide},
-          {"protocol", keeper_protocol},
-          {"hears_coordinator", hears_coordinator}};
+  return {{"boot", machine_.self.boot}, {"cluster", cluster}, {"contact", catalog_.contact()},
+          {"catalog", catalog_.news()}, {"guide", guide},     {"hears_coordinator", hears_coordinator}};
 }
 
 }  // namespace troth::keeper

@@ -36,8 +36,8 @@ void Requests::serve(Descriptor socket) {
 }
 
 bool Requests::answer(const std::shared_ptr<Connection>& connection, const Json& request) {
-  if (request.value("format", 0) != format_of_request(request.value("type", "")))
-    throw Refusal("this keeper is of another version of Troth");
+  if (request.value("format", 0) != launch::protocol)
+    throw Refusal(std::string(other_version_refusal) + other_version_advice);
   const Json last = membership_.screen(request);
   if (last.is_null()) return table_.serve(connection, request);
   connection->send(last);

@@ -23,7 +23,7 @@ FinalCut::Step FinalCut::decide(const Demand* demand, const Facts& facts) {
       demand->patience.value_or(std::clamp(facts.at_stake, least_patience, longest_patience));
   stops_at_ = demand->forced ? std::min(stops_at_, facts.now + patience) : Instant::max();
   if (!facts.has_worked || facts.now >= stops_at_) return Step::stop;
-  paused_ = facts.saves && facts.pauses && (demand->forced || facts.now < *began_ + patience);
+  paused_ = facts.saves && (demand->forced || facts.now < *began_ + patience);
   return paused_ ? Step::pause : Step::go_on;
 }
 

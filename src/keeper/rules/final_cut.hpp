@@ -2,8 +2,7 @@
 // committed. Nothing here touches a clock.
 //
 // A cut may never come, as behind a full disk. When its patience is over, an attempt that must go stops all
-// the same. Any other goes on, and stops at its next checkpoint. So does a program that is too old to be
-// paused.
+// the same. Any other goes on, and stops at its next checkpoint.
 #pragma once
 
 #include <optional>
@@ -30,7 +29,6 @@ class FinalCut {
     Instant now;
     bool has_worked = false;  // it has run tasks, or may have
     bool saves = true;
-    bool pauses = true;
     Duration at_stake{};             // since its last checkpoint
     std::int64_t settled_epoch = 0;  // the last that was committed or abandoned
   };

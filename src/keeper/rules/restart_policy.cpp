@@ -103,10 +103,6 @@ RestartPolicy::Decision RestartPolicy::on_finding(const Facts& facts) {
   switch (verdict.trouble) {
     case Trouble::failed:
       return {Step::fail, verdict.text};
-    case Trouble::no_placing:
-      if (record_.submission.sources.empty() && record_.submission.shared_inputs.empty())
-        return {Step::restart_with_copies, "its inputs go to every machine, since " + verdict.text};
-      return {Step::fail, "the job cannot read inputs in place, since " + verdict.text + "; build it again"};
     case Trouble::ungrouped:
       return {Step::ungroup, verdict.text};
     case Trouble::no_memory:

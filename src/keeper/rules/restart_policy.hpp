@@ -47,7 +47,6 @@ class RestartPolicy {
     restart_on_more,  // machines, or larger ones
     restart_wide,     // with the trunk on all the job's machines
     restart_from_root,
-    restart_with_copies,  // of its inputs on every machine
     ungroup,
     fail,
   };

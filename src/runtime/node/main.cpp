@@ -66,6 +66,11 @@ launch::Launch read_launch() {
     if (out != nullptr)
       throw error("on a cluster, give the folder for the files to `troth run` or `troth result` as --out");
     auto launch = nlohmann::json::parse(std::ifstream(path)).get<launch::Launch>();
+    if (launch.protocol != launch::protocol) {
+      const char* const volatile mark = launch::protocol_mark;  // so that the program has it in one piece
+      throw error(std::string("this program has ") + mark +
+                  " and the cluster runs another version of Troth; build it with the cluster's");
+    }
     // A program that a task starts is no part of this job.
     unsetenv(launch::launch_variable);
     for (const int fd : {launch.control_fd, launch.listener_fd}) fcntl(fd, F_SETFD, FD_CLOEXEC);

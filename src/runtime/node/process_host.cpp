@@ -115,11 +115,7 @@ void ProcessHost::tell(const nlohmann::json& message) {
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
   if (has_keeper()) {
-    tell({{"type", "started"},
-          {"pids", nodes},
-          {"identity", identity},
-          {"pauses", true},
-          {"places_inputs", true}});
+    tell({{"type", "started"}, {"protocol", launch::protocol}, {"pids", nodes}, {"identity", identity}});
   }
   if (!has_keeper()) ending_ = eventfd(0, EFD_CLOEXEC);
   start_patiently(
@@ -201,8 +197,6 @@ void ProcessHost::obey(const nlohmann::json& order) {
 
 void ProcessHost::post(const std::vector<launch::MailRequest>& requests) {
   if (!has_keeper()) return direct_mail_.post(requests);
-  if (!launch_.carries_mail)
-    return domain_.fail("the cluster's keepers are too old for emit and receive; upgrade them");
   tell({{"type", "mail"}, {"requests", requests}});
 }
 

@@ -7,7 +7,7 @@ import ssl
 import struct
 import subprocess
 
-from harness import eventually
+from harness import PROTOCOL, eventually
 from watching import WatchingTest, get, impostor, reserved_port
 
 
@@ -133,7 +133,7 @@ class AccessTest(WatchingTest):
                 link.sendall(request)
                 return link.recv(4096)
 
-        body = b'{"type": "stop", "format": 1}'
+        body = b'{"type": "stop", "format": %d}' % PROTOCOL
         frame = struct.pack(">I", len(body)) + body
         port = int(address.split(":")[1])
         self.assertIn(b"only lets it look", ask(port, frame))

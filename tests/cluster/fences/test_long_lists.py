@@ -6,7 +6,7 @@ import ssl
 import struct
 
 from envoys import EnvoyCase
-from harness import eventually
+from harness import PROTOCOL, eventually
 from lives.test_lives import CallerCase
 from test_bad_input import read_frame
 
@@ -17,7 +17,7 @@ class LongListTest(EnvoyCase, CallerCase):
         quotes = '"' * 120_000
         for _ in range(75):
             job = self.envoy("stamp", self.release_file, quotes, quotes)
-            request = {"type": "wait", "format": 5, "job": job, "at_once": True}
+            request = {"type": "wait", "format": PROTOCOL, "job": job, "at_once": True}
             eventually("it has begun", lambda: self.call(self.address(), request)["attempts"])
             self.troth("hold", job)
         self.kill_machines("m1")
@@ -33,12 +33,12 @@ class LongListTest(EnvoyCase, CallerCase):
     def address(self) -> str:
         """The coordinator's, without the list of jobs that `status` would fetch."""
         first = (self.folder("m0") / "address").read_text().strip()
-        return str(self.call(first, {"type": "status", "format": 1, "census": True}).get("redirect", first))
+        return str(self.call(first, {"type": "status", "format": PROTOCOL, "census": True}).get("redirect", first))
 
     def test_a_request_may_take_several_frames(self) -> None:
         self.up()
         host, port = self.address().split(":")
-        body = json.dumps({"type": "ping", "format": 1, "padding": "x" * (64 << 20)}).encode()
+        body = json.dumps({"type": "ping", "format": PROTOCOL, "padding": "x" * (64 << 20)}).encode()
         first, last = body[:64 << 20], body[64 << 20:]
         link = self.context(ssl.PROTOCOL_TLS_CLIENT).wrap_socket(socket.create_connection((host, int(port))))
         with link, link.makefile("rb") as stream:

@@ -2,20 +2,17 @@
 
 import concurrent.futures
 import contextlib
-import json
 import os
 import pathlib
 import shutil
 import signal
 import socket
-import socketserver
 import ssl
 import subprocess
-import threading
 import unittest
 from typing import Iterator
 
-from harness import ClusterTest, eventually
+from harness import PROTOCOL, ClusterTest, eventually
 from isolation import isolate
 
 
@@ -206,32 +203,6 @@ class RivalTest(RekeyCase):
 
 
 class RepeatedTest(RekeyCase):
-    def test_rekey_says_to_restart_keepers_of_an_earlier_version(self) -> None:
-        secrets = self.dir / "credentials"
-        self.dir.mkdir()
-        self.succeed("credentials", secrets)
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        context.load_cert_chain(secrets / "member.pem", secrets / "member.key")
-
-        class EarlierKeeper(socketserver.BaseRequestHandler):
-            def handle(self) -> None:
-                with contextlib.suppress(OSError), context.wrap_socket(self.request, server_side=True) as link:
-                    stream = link.makefile("rb")
-                    while size := stream.read(4):
-                        kind = json.loads(stream.read(int.from_bytes(size, "big")))["type"]
-                        status = {"machines": [{"name": "m0", "state": "up", "address": address}]}
-                        body = json.dumps(status if kind == "status" else {"refused": f"'{kind}' is not a request"})
-                        link.sendall(len(body).to_bytes(4, "big") + body.encode())
-
-        server = self.enterContext(socketserver.ThreadingTCPServer(("127.0.0.1", 0), EarlierKeeper))
-        address = f"127.0.0.1:{server.server_address[1]}"
-        threading.Thread(target=server.serve_forever).start()
-        self.addCleanup(server.shutdown)
-        for force in ([], ["--force"]):
-            status, _, errors = self.attempt("rekey", "--dir", self.dir, "--to", address, *force)
-            self.assertEqual(status, 1)
-            self.assertRegex(errors, "older than this troth, so restart them first\n$")
-
     def test_a_wait_outlasts_a_rekey_of_its_folder(self) -> None:
         self.up(3)
         job = self.submit_held()
@@ -245,7 +216,7 @@ class RepeatedTest(RekeyCase):
 
     def test_a_keeper_that_is_starting_again_refuses_no_request(self) -> None:
         self.up()
-        body = b'{"type": "deletions", "format": 1}'
+        body = b'{"type": "deletions", "format": %d}' % PROTOCOL
         answers: list[bytes] = []
 
         def keep_asking(link: ssl.SSLSocket) -> None:

@@ -108,12 +108,6 @@ class OwnInputTest(PlacedCase):
         self.release()
         self.assertEqual(int(self.wait("a")["result"]), file.stat().st_size)
 
-    def test_an_older_program_gets_a_copy_on_every_machine(self) -> None:
-        self.up(3)
-        file = self.direct() / "stripes"
-        self.assertEqual(self.wait(self.submit(options=("--input", file)))["attempts"], 1)
-        self.assertGreaterEqual(self.stored_bytes(), 3 * file.stat().st_size)
-
 
 class SharedFolderTest(PlacedCase):
     def test_a_shared_input_is_not_copied_and_must_not_change(self) -> None:

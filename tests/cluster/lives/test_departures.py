@@ -1,15 +1,11 @@
 """However many commands retire machines, they stop one at a time."""
 
-import contextlib
 import os
 import signal
-import socket
-import ssl
 from typing import Any
 
-from harness import PATIENCE_SECONDS, eventually
-from test_bad_input import read_frame
-from test_lives import CallerCase, frame
+from harness import PROTOCOL, eventually
+from test_lives import CallerCase
 
 
 class DepartureTest(CallerCase):
@@ -18,7 +14,7 @@ class DepartureTest(CallerCase):
 
     def ask_to_retire(self, address: str, machine: str) -> Any:
         """The first step of `troth retire`. Only a coordinator says what it waits for."""
-        return self.call(address, {"type": "retire", "format": 1, "machine": machine}).get("waiting")
+        return self.call(address, {"type": "retire", "format": PROTOCOL, "machine": machine}).get("waiting")
 
     def settle(self) -> list[str]:
         eventually("the catalog has its holders", lambda: not self.status()["catalog"]["healing"])
@@ -43,35 +39,6 @@ class DepartureTest(CallerCase):
             self.assertEqual(set(self.status()["catalog"]["holders"]), self.addresses().keys() - {victim})
             self.troth("up")
 
-    def test_a_keeper_of_an_earlier_version_is_turned_away(self) -> None:
-        self.up()
-        hello = {"type": "hello", "format": 1, "name": "old", "boot": "b", "address": "127.0.0.1:1", "contact": ""}
-        self.assertIn("another version", self.call(self.coordinator(), hello).get("expelled", ""))
-        self.assertIn("another version", self.call(self.coordinator(), {**hello, "protocol": 3}).get("expelled", ""))
-        attach = {**hello, "type": "attach", "term": 0, "version": {}}
-        self.assertIn("another version", self.call(self.coordinator(), attach).get("expelled", ""))
-        # Such a keeper does not stand unless the coordinator's record is of format 1.
-        self.assertRegex((self.folder("m0") / "catalog/records").read_bytes(), rb'"format":5,"generation"')
-
-    def test_a_keeper_does_not_follow_an_earlier_version_that_is_elected_after_the_greeting(self) -> None:
-        self.up()
-        self.troth("down")
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            listener.settimeout(PATIENCE_SECONDS)
-            address = f"127.0.0.1:{listener.getsockname()[1]}"
-            (self.folder("m0") / "peers").write_text(address + "\n")
-            with self.start("keeper", "--dir", self.folder("m0"), "--detach") as starting:
-                link = self.context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(listener.accept()[0], server_side=True)
-                with link, link.makefile("rb") as stream:
-                    # What e7665cb answers.
-                    greeting = {"boot": "b", "cluster": read_frame(stream)["cluster"], "contact": "", "guide": address}
-                    link.sendall(frame({**greeting, "hears_coordinator": False}))
-                    self.assertEqual(read_frame(stream)["type"], "attach")
-                    link.sendall(frame({"boot": "b", "attached": True}))
-                    with contextlib.suppress(OSError):
-                        self.assertFalse(stream.peek(1), "it reports to the earlier version")
-                starting.communicate()
-
     def test_every_member_of_etcd_is_retired_at_once(self) -> None:
         self.retire_holders_at_once()
 
@@ -84,7 +51,7 @@ class DepartureTest(CallerCase):
         self.settle()
         addresses, coordinator = self.addresses(), self.coordinator()
         eventually("m1 may go", lambda: self.ask_to_retire(coordinator, "m1") == "")
-        answer = self.call(addresses["m2"], {"type": "stop", "format": 1, "retire": True})
+        answer = self.call(addresses["m2"], {"type": "stop", "format": PROTOCOL, "retire": True})
         self.assertEqual(answer, {"waiting": "m1 is being retired first"})
         self.assertFalse((self.folder("m2") / "retired").exists())
         self.troth("retire", "m2")  # nobody renews the turn of m1
@@ -111,7 +78,7 @@ class DepartureTest(CallerCase):
         addresses, coordinator = self.addresses(), self.coordinator()
         pid = self.machine("m1")["keeper_pid"]
         eventually("m1 may go", lambda: self.ask_to_retire(coordinator, "m1") == "")
-        self.assertEqual(self.call(addresses["m1"], {"type": "stop", "format": 1, "retire": True}), {})
+        self.assertEqual(self.call(addresses["m1"], {"type": "stop", "format": PROTOCOL, "retire": True}), {})
         eventually("it has stopped", lambda: pid not in self.processes())
         mark = self.folder("m1") / "retired"
         self.assert_refused(f"delete only the file {mark}", "keeper", "--dir", self.folder("m1"), "--detach")

@@ -8,8 +8,6 @@ At the end two of the real keepers fall silent, one after the other.
 import asyncio
 import json
 import os
-import pathlib
-import re
 import shutil
 import ssl
 import struct
@@ -18,9 +16,8 @@ import time
 from signal import SIGSTOP
 from typing import Any
 
-from harness import ClusterTest, cpu_seconds
+from harness import PROTOCOL, ClusterTest, cpu_seconds
 
-RECORDS = pathlib.Path(__file__).resolve().parents[3] / "src/control/records.hpp"
 RELAYS = 28
 TICK_SECONDS = 0.3
 WINDOW_SECONDS = 15
@@ -117,15 +114,14 @@ async def measure(cluster: ClusterTest, count: int) -> None:
         return await asyncio.open_connection(*coordinator["address"].split(":"), ssl=contexts[0])
 
     async def call(link: Any, kind: str, **fields: Any) -> Any:
-        send(link[1], {"type": kind, "format": 1, **fields})
+        send(link[1], {"type": kind, "format": PROTOCOL, **fields})
         return await receive(link[0])
 
-    protocol = int(re.findall(r"keeper_protocol = (\d+)", RECORDS.read_text())[0])
     tasks = []
     for relay in range(RELAYS):
         names = [f"played{number}" for number in range(relay, count, RELAYS)]
         link = await dial()
-        await call(link, "attach", name=names[0], address=address, boot=BOOT, term=0, version={}, protocol=protocol)
+        await call(link, "attach", name=names[0], address=address, boot=BOOT, term=0, version={})
         played = Relay(names, address, link[1])
         tasks += map(asyncio.create_task, (played.beat(), played.listen(link[0])))
     await asyncio.sleep(2)
@@ -137,7 +133,7 @@ async def measure(cluster: ClusterTest, count: int) -> None:
         blob = {"hash": program.name, "bytes": program.stat().st_size}
         for number in numbers:
             submission = {"id": f"job{number}", "command": ["played"], "program": blob, "machines": 1}
-            request = {"format": protocol, "submission": submission}
+            request = {"submission": submission}
             while (await call(link, "submit", **request)).get("state", "submitting") == "submitting":
                 pass
 

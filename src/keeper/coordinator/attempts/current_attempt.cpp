@@ -185,13 +185,8 @@ std::size_t CurrentAttempt::least_worth_growing_to(double seconds_between_losses
 }
 
 bool CurrentAttempt::gives_way(const std::optional<Demand>& asked, bool is_crew_vacating) {
-  const Share* const root = run_.share_of(0);
-  // A program that cannot pause may not say when it has been restored either.
-  const bool pauses = root == nullptr || root->pauses;
-  const FinalCut::Facts facts{.now = now(),
-                              .has_worked = (running_since_ || (!pauses && root->started)) && !on_trial_,
-                              .saves = order().submission.checkpoints,
-                              .pauses = pauses};
+  const FinalCut::Facts facts{
+      .now = now(), .has_worked = running_since_ && !on_trial_, .saves = order().submission.checkpoints};
   const bool was_paused = signal_.paused;
   if (follow(cuts_.give_way(asked, facts, signal_), asked)) return true;
   if (signal_.paused != was_paused) publish_signal();

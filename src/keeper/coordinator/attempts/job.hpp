@@ -63,6 +63,8 @@ class Job {
   // Returns "", or why it cannot be.
   [[nodiscard]] std::string set_held(bool held);
   [[nodiscard]] bool is_held() const { return record_.held; }
+  // Unless it is cancelled. One whose result was being copied needs its program no more.
+  [[nodiscard]] bool cannot_end() const { return is_too_old(record_) && !resumes_finishing_; }
   [[nodiscard]] bool wants_machines() const;
   [[nodiscard]] bool lacks_inputs() const { return inputs_->out_of_reach(); }
   // A job whose result it reads, and which is not done or has that out of reach; or null.
@@ -93,9 +95,10 @@ class Job {
   // The machines that have its inputs are yet to hear that it is accepted.
   [[nodiscard]] bool is_telling_holders() const { return inputs_ && inputs_->is_marked_unaccepted(); }
   [[nodiscard]] bool may_be_dropped() const { return !accepted_ && writes_ == 0; }
-  // It is accepted and has never run, so nothing happens to it until it is started or cancelled.
+  // It is accepted, and has never run or never can. So nothing happens to it until it is started or
+  // cancelled.
   [[nodiscard]] bool is_dormant() const {
-    return accepted_ && record_.attempts == 0 && !has_ended(record_.state);
+    return accepted_ && (record_.attempts == 0 || is_too_old(record_)) && !has_ended(record_.state);
   }
   // Returns false if it is too soon, or has begun already. Nothing is written to the record afterwards.
   [[nodiscard]] bool begin_deletion() { return ended() && writes_ == 0 && !std::exchange(deleting_, true); }

@@ -192,10 +192,6 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       record_.checkpoint = {};
       record_.checkpoint_seconds = 0;
       break;
-    case Step::restart_with_copies:
-      record_.places_inputs = false;
-      ++record_.narrowings;
-      return give_way(decision.reason);
     case Step::restart:
       if (!lost.empty() || !decision.sits_out.empty()) note_wasted_start();
       break;

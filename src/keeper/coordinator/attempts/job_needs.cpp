@@ -41,7 +41,7 @@ void Job::list_needs(Account& account) {
       account.enter({Need::Kind::attempt, id, machines,
                      can_move() ? "runs there until it has saved its work" : "runs there until it ends"});
     }
-  } else if (account.parting() == Parting::retire && accepted_) {
+  } else if (account.parting() == Parting::retire && accepted_ && !is_too_old(record_)) {
     if (const Fleet fleet = roster.fleet();
         placement_.needs_retiring(fleet) && placement_.has_enough(fleet)) {
       account.enter({Need::Kind::attempt, id, placement_.candidates(fleet),

@@ -48,8 +48,7 @@ std::string Job::loss_of_source() const {
 Whereabouts Job::whereabouts() const {
   Whereabouts found;
   for (const auto& [name, blob] : saved_.submission.inputs) {
-    if (record_.places_inputs && blob.bytes > most_copied_input_bytes)
-      found.holders[blob.hash] = machines_of(saved_.copies);
+    if (blob.bytes > most_copied_input_bytes) found.holders[blob.hash] = machines_of(saved_.copies);
   }
   for (const auto& [name, source] : saved_.submission.sources) {
     const Job* const job = leadership_.find_job(source.job);

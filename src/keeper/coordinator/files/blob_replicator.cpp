@@ -287,8 +287,7 @@ void BlobReplicator::advance() {
                             .provisional = charge_.is_result && !charge_.recorded,
                             .accepted = charge_.is_result || charge_.recorded,
                             .unrecorded = unrecorded,
-                            .reread = must_reread_ || is_last_copy,
-                            .upgrade = leadership_.upgrade};
+                            .reread = must_reread_ || is_last_copy};
   try_ = std::make_shared<Try>();
   try_->candidates = candidates(having);
   try_->sources = having;

@@ -221,7 +221,7 @@ bool Repairer::is_telling_fates() {
   return !asked_.empty();
 }
 
-// For a result that names no life. An earlier version's job that has not ended may yet make that very result.
+// For a result that names no life.
 bool Repairer::has_successor(const Stray& stray) const {
   const auto found = jobs_.find(stray.job);
   if (found == jobs_.end()) return deleted_.has_had_id(stray.job);
@@ -260,13 +260,14 @@ bool Repairer::is_spent(const Stray& stray) const {
   const std::string& hash = stray.blob.hash;
   const auto found = jobs_.find(stray.job);
   if (stray.is_annex) {
-    const Job* const job = job_of(stray);
-    return (!stray.token.empty() && std::ranges::count(deleted_.old_results, stray.token) > 0) ||
+    const Job* const job = stray.life.empty() && found != jobs_.end() ? found->second.get() : job_of(stray);
+    return (stray.life.empty() && deleted_.early_ids.contains(stray.job)) ||
+           (!stray.token.empty() && std::ranges::count(deleted_.old_results, stray.token) > 0) ||
            (stray.is_damaged && std::ranges::count(deleted_.old_results, hash) > 0) ||
            abandoned_.contains(stray.token) || (job != nullptr && job->keeps(hash));
   }
   if (stray.is_result) {
-    return std::ranges::count(deleted_.old_results, hash) > 0 ||
+    return std::ranges::count(deleted_.old_results, hash) > 0 || deleted_.early_results.contains(hash) ||
            (found != jobs_.end() && found->second->ended() && found->second->record().result.hash == hash);
   }
   if (stray.life.empty() && deleted_.has_had_id(stray.job)) return true;
@@ -331,7 +332,7 @@ bool Repairer::is_set_aside(const Stray& stray) const {
   if (is_spent(stray) || (!stray.life.empty() && deleted_.lives.contains(stray.life))) return false;
   if (stray.is_annex) return !stray.token.empty() || !stray.is_provisional;
   if (job_of(stray) != nullptr) return stray.is_result && !stray.is_provisional;
-  return stray.is_result || (!stray.life.empty() && !is_early(stray.life));
+  return stray.is_result || !stray.life.empty();
 }
 
 std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
@@ -496,7 +497,6 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   for (const Json lives{{"listed", listed},
                         {"settled", deleted_.lives},
                         {"ended", ended},
-                        {"upgrade", deleted_.upgrade},
                         {"term", leadership_.stamp.term}};
        Release & release : releases)
     release.request.update(lives);
@@ -529,7 +529,7 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
   is_inventory_due_ = is_inventory_due_ || (!told.strays && !strays.empty());
   told.strays = std::move(strays);
   for (const Stray& stray : *told.strays) {
-    const bool is_not_its_jobs = !is_early(stray.life) && job_of(stray) != nullptr && is_set_aside(stray);
+    const bool is_not_its_jobs = job_of(stray) != nullptr && is_set_aside(stray);
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))
       superseded_results_.insert(stray.blob.hash);
     if (stray.is_result && is_not_its_jobs) pasts_[stray.blob.hash] = {.job = stray.job, .life = stray.life};

@@ -13,7 +13,5 @@ namespace troth::keeper {
 // Adds to `deleted` as Deletions::add() does, and writes what has changed.
 void record_deletion(Ledger& ledger, Deletions& deleted, const std::string& id, const std::string& life,
                      const std::string& result);
-// For a change to anything but its lives.
-void write_deletions(Ledger& ledger, Deletions deleted);
 
 }  // namespace troth::keeper

@@ -17,7 +17,7 @@ constexpr Duration drop_period = 1s;
 
 // Groups that run make their next checkpoints.
 bool rests_with_groups(const Job& job) {
-  return !job.ended() && job.attempt() == nullptr && job.record().groups.checkpoints > 0;
+  return !job.ended() && !job.is_dormant() && job.attempt() == nullptr && job.record().groups.checkpoints > 0;
 }
 
 void list_readings(const Job& job, Account& account) {
@@ -241,7 +241,8 @@ Account Departures::account_for(Parting parting, const Names& machines) {
   for (const auto& [id, job] : jobs_) {
     job->list_needs(account);
     if (GroupShelter* const shelter = shelter_of(*job)) shelter->list_needs(account);
-    if (job->record().sequence <= last_tried && job->accepted() && !job->ended())
+    if (job->record().sequence <= last_tried && job->accepted() && !job->ended() &&
+        !is_too_old(job->record()))
       trials_->list_need(*job, account);
   }
   repairer_.list_needs(account);

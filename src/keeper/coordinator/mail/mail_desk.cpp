@@ -1,5 +1,7 @@
 #include "keeper/coordinator/mail/mail_desk.hpp"
 
+#include "keeper/coordinator/old_records.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -78,6 +80,10 @@ bool MailDesk::serve(const Asker& asker) const {
   const auto found = jobs_.find(asker.job);
   if (found == jobs_.end() || found->second->record().life != asker.life) return true;
   auto [answer, is_news] = asker.look(*found->second);
+  if (!is_news && !asker.at_once && !answer.value("withheld", false) && found->second->cannot_end()) {
+    asker.answer({{"refused", advice_on_too_old(found->second->record())}});
+    return true;
+  }
   const bool may_wait = !asker.at_once || answer.value("withheld", false);
   if (!is_news && may_wait && now() < asker.until) return false;
   if (!is_news && leadership_.is_ailing())
