@@ -10,18 +10,26 @@ namespace bench {
 // When the readers of a hot value attach. `nested` ones find its future inside another hot value.
 enum class Attach { before, after, mixed, nested };
 
+enum class UtsTree : std::uint8_t { t1, t1l, t3, t3l, small };
+enum class Pattern : std::uint8_t { stencil, nearest, fft, spread, tree };
+
 struct Settings {
   bool quick = false;  // a hundredth of the work, for tests
+  UtsTree tree = UtsTree::t1;
+  Pattern pattern = Pattern::stencil;
+  bool placed = false;  // Task Bench's hint
+  int chunk = 1;        // nodes of UTS for each task
   std::size_t bytes = hot_bytes;
   std::size_t readers = hot_readers;
   Attach mode = Attach::before;
   double seconds = 2;        // of work for each core, in the tree search
   double work_seconds = 60;  // of work in all, in the irregular programs
-  double task_us = 100;      // in the sweep
+  double task_us = 100;      // in the sweep and Task Bench
   Word walkers = 64;
   bool any_worker = false;  // the walkers' hint
   Word seed = 1;
   int workers = 0;  // in the whole cluster
+  int width = 0;    // of Task Bench, or 0 for a column for each worker
 
   [[nodiscard]] int scaled(int count) const { return quick ? std::max(1, count / 100) : count; }
 };
@@ -43,6 +51,7 @@ Figure wake_median(const Settings& settings);
 Figure wake_p99(const Settings& settings);
 
 Figure metg(const Settings& settings);
+Figure task_bench_metg(const Settings& settings);
 Figure tiled_lu(const Settings& settings);
 Figure tree_search(const Settings& settings);
 

@@ -1,9 +1,9 @@
-// troth-bench NAME: a job that checks its own answer, and whose result is one figure.
+// troth-bench NAME: a job that checks its own answer, and whose result is a figure or three.
 #include <fmt/core.h>
 
-#include <CLI/CLI.hpp>
-
 #include "bench/measure.hpp"
+#include "bench/options.hpp"
+#include "bench/timed.hpp"
 
 namespace bench {
 namespace {
@@ -37,6 +37,7 @@ const std::vector<Benchmark> benchmarks = {
     {"pass-vector", pass_vector, "us to fill a vector and read it on the next node"},
     {"pass-string", pass_string, "us to fill a string and read it on the next node"},
     {"stream", stream, "GB/s of buffers that are filled and read on the next node, many at once", 1, false},
+    {"task-bench-metg", task_bench_metg, "task us at which a --pattern keeps 50% efficiency", 1, false},
     {"sweep", sweep, "seconds, for one loop of equal tasks", 1, false},
     {"photos", photos, "seconds, for small families that pass on a value of --bytes", 1, false},
     {"pagerank", pagerank, "seconds, for rounds over a power-law graph", 1, false},
@@ -65,7 +66,12 @@ Request parse(std::vector<std::string> arguments) {
   std::string list = "Benchmarks (`all` prints a table of the short ones that fit the cluster):";
   for (const Benchmark& benchmark : benchmarks) {
     names.emplace_back(benchmark.name);
-    list += fmt::format("\n  {:13}{}", benchmark.name, benchmark.meaning);
+    list += fmt::format("\n  {:17}{}", benchmark.name, benchmark.meaning);
+  }
+  list += "\nThese give their seconds, and those of their work and of their longest chain:";
+  for (const TimedProgram& program : timed_programs()) {
+    names.emplace_back(program.name);
+    list += fmt::format("\n  {:17}{}", program.name, program.meaning);
   }
   const std::map<std::string, Attach> modes = {{"before", Attach::before},
                                                {"after", Attach::after},
@@ -89,24 +95,13 @@ Request parse(std::vector<std::string> arguments) {
   app.add_option("--mode", mode, "When the readers of hot attach")
       ->check(CLI::IsMember(modes))
       ->capture_default_str();
-  app.add_option("--seconds", request.settings.seconds, "The work for each core, for tree-search")
-      ->check(CLI::Range(0.001, 3600.0))
-      ->capture_default_str();
-  app.add_option("--work", request.settings.work_seconds,
-                 "About the CPU seconds in all, for sweep and those after it")
-      ->check(CLI::Range(0.001, 3600.0))
-      ->capture_default_str();
-  app.add_option("--task-us", request.settings.task_us, "The time of each task, for sweep")
-      ->check(CLI::Range(0.1, 1e9))
-      ->capture_default_str();
+  add_work_options(app, request.settings);
   app.add_option("--walkers", request.settings.walkers, "The number of coroutines, for walkers")
       ->check(CLI::Range(1, 1'000'000))
       ->capture_default_str();
   app.add_flag("--any-worker", request.settings.any_worker, "Let the walkers change workers");
   app.add_option("--seed", request.settings.seed, "The shape of tree-search and of the irregular programs")
       ->capture_default_str();
-  app.add_flag("--quick", request.settings.quick,
-               "Do too little work for a true figure, to test the benchmark");
   try {
     std::ranges::reverse(arguments);  // CLI11 takes them from the back
     app.parse(arguments);
@@ -121,6 +116,8 @@ troth::task<std::string> root(std::vector<std::string> arguments) {
   Request request = parse(std::move(arguments));
   if (!request.help.empty()) co_return request.help;
   request.settings.workers = co_await cluster_workers();
+  if (const TimedProgram* program = timed_program(request.name))
+    co_return text_of(co_await program->run(request.settings));
   std::string table;
   for (const Benchmark& benchmark : benchmarks) {
     const bool fits = troth::nodes() >= benchmark.least_nodes;

@@ -1,7 +1,8 @@
 // troth-bench-sim: the benchmarks that have no hints, on the real runtime and a simulated cluster.
 #include <fmt/format.h>
 
-#include "bench/benchmarks.hpp"
+#include "bench/options.hpp"
+#include "bench/timed.hpp"
 #include "sim/options.hpp"
 #include "sim/simulation.hpp"
 #include "sim/timeline.hpp"
@@ -11,11 +12,21 @@ namespace {
 
 namespace sim = troth::sim;
 
-const std::map<std::string, Figure (*)(const Settings&)> benchmarks = {
-    {"tree-search", tree_search}, {"sweep", sweep},       {"photos", photos},   {"pagerank", pagerank},
-    {"skewed-sort", skewed_sort}, {"galaxy", galaxy},     {"islands", islands}, {"walkers", walkers},
-    {"descent", descent},         {"outbreak", outbreak}, {"circuit", circuit}, {"overlay", overlay},
-    {"patches", patches},         {"ledgers", ledgers}};
+const std::map<std::string, Figure (*)(const Settings&)> benchmarks = {{"tree-search", tree_search},
+                                                                       {"sweep", sweep},
+                                                                       {"photos", photos},
+                                                                       {"pagerank", pagerank},
+                                                                       {"skewed-sort", skewed_sort},
+                                                                       {"galaxy", galaxy},
+                                                                       {"islands", islands},
+                                                                       {"walkers", walkers},
+                                                                       {"descent", descent},
+                                                                       {"outbreak", outbreak},
+                                                                       {"circuit", circuit},
+                                                                       {"overlay", overlay},
+                                                                       {"patches", patches},
+                                                                       {"ledgers", ledgers},
+                                                                       {"task-bench-metg", task_bench_metg}};
 
 // Every simulated node is in this process.
 Settings chosen;
@@ -27,7 +38,14 @@ bool print_figure(double figure) {
   return true;
 }
 
+bool print_timing(Timing timing) {
+  fmt::print("{}\n", text_of(timing));
+  return true;
+}
+
 troth::future<bool> root(const std::vector<std::string>& arguments) {
+  if (const TimedProgram* program = timed_program(arguments.at(0)))
+    return troth::spawn<print_timing>(program->run(chosen));
   return troth::spawn<print_figure>(benchmarks.at(arguments.at(0))(chosen));
 }
 
@@ -37,11 +55,12 @@ int run(int argc, char** argv) {
   CLI::App app("Runs a benchmark of troth-bench on a simulated cluster. Its times are not measurements.",
                "troth-bench-sim");
   sim::add_cluster_options(app, cluster);
-  app.add_option("name", name, "The benchmark")->required()->check(CLI::IsMember(benchmarks));
+  std::vector<std::string> names;
+  for (const auto& benchmark : benchmarks) names.push_back(benchmark.first);
+  for (const TimedProgram& program : timed_programs()) names.emplace_back(program.name);
+  app.add_option("name", name, "The benchmark")->required()->check(CLI::IsMember(names));
   app.add_option("--seed", cluster.seed, "For the simulator and the benchmark");
-  app.add_option("--seconds", chosen.seconds, "As in troth-bench")->check(CLI::Range(0.001, 3600.0));
-  app.add_option("--work", chosen.work_seconds, "As in troth-bench")->check(CLI::Range(0.001, 3600.0));
-  app.add_option("--task-us", chosen.task_us, "As in troth-bench")->check(CLI::Range(0.1, 1e9));
+  add_work_options(app, chosen);
   app.add_option("--bytes", chosen.bytes, "As in troth-bench")->check(CLI::Range(8, 1 << 30));
   app.add_option("--stretch", stretch, "Tasks take this many times longer, so that fewer need simulating")
       ->check(CLI::Range(1.0, 1e6));

@@ -20,7 +20,12 @@ using Word = std::uint64_t;
 #ifdef BENCH_SIMULATED
 double now_us();
 void burn(double us);
+
+// Real computation takes no simulated time, so a task says how long it would have taken.
+inline void declare(double us) { burn(us); }
 #else
+inline void declare(double /*us*/) {}
+
 // Comparable between the processes of one host.
 inline double now_us() {
   return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now().time_since_epoch())

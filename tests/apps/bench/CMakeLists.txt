@@ -1,4 +1,5 @@
 troth_python_test(benchmarks bench_test.py)
+troth_python_test(timed_benchmarks timed_test.py)
 
 set(graph ${CMAKE_CURRENT_BINARY_DIR}/tiny.graph)
 troth_test(starpu_plan_test UNSANITIZED SOURCES plan_test.cpp)
