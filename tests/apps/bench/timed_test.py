@@ -42,6 +42,14 @@ class TimedPrograms(JobTest):
             self.assert_right_everywhere("task-bench", "--quick", "--width", 11, "--pattern", pattern)
         self.assert_right_everywhere("task-bench", "--quick", "--width", 11, "--placed")
 
+    def test_the_large_programs_agree_with_their_sequential_evaluations(self) -> None:
+        tuned = ("alignment", "endgames", "traffic", "fronts", "catalogue", "clustering")
+        only_timed = ("radiation", "joins", "rivers", "cholesky", "treaps", "particles")
+        for name in tuned + only_timed:
+            self.assert_right_everywhere(name, "--work", 0.2, "--seed", 7)
+            with self.subTest(name=name, work="the least"):
+                self.assertGreater(figures_in(output_of([BENCH, name, "--work", 0.001]))["work"], 0)
+
     def test_the_search_for_the_metg_ends(self) -> None:
         self.assertGreater(float(self.result_of(TCP, [BENCH, "task-bench-metg", "--quick", "--placed"])), 0)
         self.assertGreater(figures_in(output_of([*SIMULATOR, "task-bench-metg", "--quick"]))["figure"], 0)
