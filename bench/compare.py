@@ -38,9 +38,9 @@ STARPU_SETTINGS = [
 Figures = dict[str, float]
 
 
-def output_of(command: list[str]) -> str:
+def output_of(command: list[str], limit_seconds: int = TIME_LIMIT_SECONDS) -> str:
     """`timeout` ends a run with SIGTERM, which lets mpirun and troth stop their own processes."""
-    limited = ["timeout", "--kill-after=10", str(TIME_LIMIT_SECONDS), *command]
+    limited = ["timeout", "--kill-after=10", str(limit_seconds), *command]
     return subprocess.run(
         limited, check=True, capture_output=True, text=True, stdin=subprocess.DEVNULL
     ).stdout
