@@ -75,6 +75,11 @@ void log_crash(int number) {
   for (const int number : {SIGSEGV, SIGBUS, SIGABRT}) sigaction(number, &action, nullptr);
 }
 
+// They are set as the library loads. AddressSanitizer reads the clock before that, inside malloc, where
+// finding them would deadlock.
+const auto real_clock = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
+const long skew = std::strtol(setting("CHAOS_CLOCK_SKEW").c_str(), nullptr, 10);
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
@@ -83,9 +88,8 @@ extern "C" int fsync(int descriptor) { return watched_sync(SYS_fsync, descriptor
 extern "C" int fdatasync(int descriptor) { return watched_sync(SYS_fdatasync, descriptor); }
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  static const auto real = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
-  static const long skew = std::strtol(setting("CHAOS_CLOCK_SKEW").c_str(), nullptr, 10);
-  const int outcome = real(clock, time);
+  const int outcome = real_clock != nullptr ? real_clock(clock, time)
+                                            : static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   if (outcome == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) time->tv_sec += skew;
   return outcome;
 }
