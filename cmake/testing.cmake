@@ -65,3 +65,8 @@ function(troth_run_alone)
   set_tests_properties(${ARGN} PROPERTIES RUN_SERIAL ON)
   set_property(TEST ${ARGN} APPEND PROPERTY LABELS alone)
 endfunction()
+
+# troth_run_rarely(TEST...): scripts/release-check runs them. CI and scripts/test do not.
+function(troth_run_rarely)
+  set_property(TEST ${ARGN} APPEND PROPERTY LABELS rare)
+endfunction()

@@ -21,6 +21,11 @@ use_conda() {
     echo "Only scripts/build and scripts/demo work with conda-forge's packages. This needs Debian's." >&2
     exit 1
   fi
+  # Two of CI's stages come here at once.
+  local lock
+  mkdir -p .cache
+  exec {lock}>.cache/conda.lock
+  flock $lock
   if ! cmp -s scripts/conda-packages.txt "$conda_root/packages.txt"; then
     local installer
     if ! installer=$(command -v micromamba || command -v mamba || command -v conda); then
@@ -33,6 +38,8 @@ use_conda() {
       --file scripts/conda-packages.txt
     cp scripts/conda-packages.txt "$conda_root/packages.txt"
   fi
+  flock --unlock $lock
+  exec {lock}>&-
   export PATH=$conda_root/bin:$PATH CMAKE_PREFIX_PATH=$conda_root CXX=${CXX:-x86_64-conda-linux-gnu-clang++}
 }
 
@@ -95,6 +102,11 @@ job_count() {
 # configure FOLDER [CMAKE_OPTION...]
 configure() { configure_from . "$@"; }
 
+# configure_sanitized FOLDER SANITIZERS
+configure_sanitized() {
+  configure "$1" -DCMAKE_BUILD_TYPE=Release -DCMAKE_COMPILE_WARNING_AS_ERROR=ON -DCMAKE_CXX_FLAGS_RELEASE=-O1 -DTROTH_SANITIZE="$2"
+}
+
 # configure_from SOURCE FOLDER [CMAKE_OPTION...]
 configure_from() {
   local launcher options=()
@@ -110,5 +122,8 @@ configure_from() {
 
 # run_tests FOLDER [CTEST_OPTION...]. Most tests start several threads, so each is given four cores.
 run_tests() {
+  # CTest starts the longest first, but a new folder has no record of them. .ci/run writes one to build-logs/costs.txt.
+  local costs=$1/Testing/Temporary/CTestCostData.txt
+  [[ -e $costs ]] || install -D --mode 644 tests/costs.txt "$costs"
   ctest --test-dir "$1" --parallel $((($(job_count) + 3) / 4)) --output-on-failure --no-tests=error "${@:2}"
 }

@@ -6,8 +6,8 @@ target_link_libraries(troth_control PUBLIC troth_security)
 # The control plane waits for disks and peers, so optimising it harder buys only a slower build.
 target_compile_options(troth_control PUBLIC -O1)
 set_source_files_properties(files.cpp PROPERTIES COMPILE_OPTIONS -O3)
-if(TROTH_SHAKE_SEED)
-  set_source_files_properties(loop.cpp PROPERTIES COMPILE_DEFINITIONS TROTH_SHAKE_SEED=${TROTH_SHAKE_SEED})
+if(TROTH_SANITIZE MATCHES address)
+  target_compile_definitions(troth_control PUBLIC _GLIBCXX_ASSERTIONS)
 endif()
 target_sources(troth_control PRIVATE loop_helpers.cpp)
 # sim_keeper links its own in place of these two, so each must be an object by itself.

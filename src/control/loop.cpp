@@ -4,6 +4,8 @@
 #include <random>
 #include <thread>
 
+#include "memory/poison.hpp"
+
 namespace troth::keeper {
 
 namespace asio = boost::asio;
@@ -45,6 +47,15 @@ void await_ready(const std::shared_ptr<Watch>& watch) {
     if (!error && watch->on_ready(watch->descriptor.native_handle())) await_ready(watch);
   };
   watch->descriptor.async_wait(asio::posix::descriptor_base::wait_read, on_ready);
+}
+
+// For scripts/shake: other threads' news comes in unusual orders, though each thread's own order is kept.
+void shake() {
+  static const char* const seed = std::getenv("TROTH_SHAKE_SEED");
+  static std::atomic<unsigned long> draws = 0;
+  if (seed == nullptr) return;
+  std::seed_seq sequence{std::strtoul(seed, nullptr, 10), draws++};
+  std::this_thread::sleep_for(std::chrono::milliseconds(std::minstd_rand(sequence)() % 50));
 }
 
 }  // namespace
@@ -112,13 +123,7 @@ void Loop::run(Action on_notice) {
 void Loop::stop() { state_->io.stop(); }
 
 void Loop::post(Action action) {
-#ifdef TROTH_SHAKE_SEED
-  // For scripts/shake: other threads' news comes in unusual orders, though each thread's own order is kept.
-  if (static std::atomic<std::uint32_t> draws = 0; !state_->io.get_executor().running_in_this_thread()) {
-    std::seed_seq seed{std::uint32_t{TROTH_SHAKE_SEED}, draws++};
-    std::this_thread::sleep_for(std::chrono::milliseconds(std::minstd_rand(seed)() % 50));
-  }
-#endif
+  if (memory::address_sanitizer && !state_->io.get_executor().running_in_this_thread()) shake();
   asio::post(state_->io, std::move(action));
 }
 

@@ -9,7 +9,8 @@ foreach(shard RANGE 1 6)
 endforeach()
 add_test(NAME largest_simulation COMMAND sim_test --gtest_filter=${largest})
 # It bounds its own steps when it ends. This limit is for a run that never does.
-set_tests_properties(largest_simulation PROPERTIES TIMEOUT 1500)
+set_tests_properties(largest_simulation PROPERTIES TIMEOUT 1500 COST 1000)
+troth_run_rarely(largest_simulation)
 # The promise tests with every chain lowered, less one that counts packets and one that has no network.
 add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*:Carried*:Subscribed*-*FewPackets*:*AWakerThat*)
 set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TEST_PLAIN_VERBS=1)
@@ -17,13 +18,10 @@ set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TE
 target_sources(sim_test PRIVATE due_test.cpp rest_test.cpp second_run_test.cpp)
 
 add_test(NAME sim_plants COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/check-plants)
-set_tests_properties(sim_plants PROPERTIES TIMEOUT 900 ENVIRONMENT TROTH_BUILD=${PROJECT_BINARY_DIR})
+set_tests_properties(sim_plants PROPERTIES TIMEOUT 900 PROCESSORS 2 ENVIRONMENT TROTH_BUILD=${PROJECT_BINARY_DIR})
 
 # AddressSanitizer sees into every domain's heap here. ThreadSanitizer has nothing to see in one thread.
 if(NOT TROTH_SANITIZE MATCHES thread)
   add_test(NAME sim_command COMMAND troth-sim random --seed 1001 --seeds 150 --jobs 2)
   troth_sanitize(sim_command troth-sim)
 endif()
-
-# It takes minutes, so it starts first. Its name keeps it out of the phase in which CI runs its compilers.
-set_tests_properties(largest_simulation PROPERTIES COST 1000)

@@ -4,7 +4,7 @@ troth_python_test(chaos_checker checker_test.py)
 
 function(chaos_test name)
   add_test(NAME ${name} COMMAND ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/troth-chaos --parallel 3 ${ARGN})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST 1000 # the longest start first
+  set_tests_properties(${name} PROPERTIES TIMEOUT 1800 PROCESSORS 2 COST ${ARGC}000 # the longest start first
                        SKIP_REGULAR_EXPRESSION "No network faults.* passed, 0 failed")
 endfunction()
 

@@ -16,7 +16,8 @@ expect_result() {
 # with_cmake WAY TROTH_COMMAND CMAKE_OPTION...
 with_cmake() {
   configure_from "$scratch/project" "$scratch/$1" "${@:3}"
-  cmake --build "$scratch/$1" --parallel "$(job_count)" --target fib launcher
+  # The scratch folder has a new name each time, which ccache must not see.
+  CCACHE_BASEDIR=$scratch cmake --build "$scratch/$1" --parallel "$(job_count)" --target fib launcher
   expect_result 6765 "$2" 2 "$scratch/$1/bin/fib" 20
   expect_result 6765 "$2" 2 "$scratch/$1/launcher" 20
 }
