@@ -21,6 +21,7 @@ constexpr const char* provisional_folder = "provisional-results";
 constexpr const char* owners_folder = "owners";
 constexpr char unaccepted_mark = '?';  // after a life
 constexpr std::size_t deletions_growth = 64 << 10;
+constexpr char borrowed_mark = '!';  // between an unaccepted life and the one that had the file before
 
 std::string with_checksum(const std::string& line) {
   Checksum checksum;
@@ -47,6 +48,17 @@ Owners read_owners(const fs::path& dir, const std::string& job) {
   return noted.is_null() ? Owners() : noted.get<Owners>();
 }
 
+// A file goes back to its earlier owner once the submission that borrowed it is known to be given up.
+Owners settle_owners(Owners owners, const Evidence& evidence) {
+  for (auto& [hash, owner] : owners) {
+    const std::size_t mark = owner.find(borrowed_mark);
+    if (mark == std::string::npos) continue;
+    const std::string borrower = owner.substr(0, mark);
+    owner = evidence.lists_all && !evidence.listed.contains(borrower) ? owner.substr(mark + 1) : borrower;
+  }
+  return owners;
+}
+
 void change_owners(const fs::path& dir, const std::string& job, const std::function<void(Owners&)>& change) {
   static std::mutex one_writer;
   const std::lock_guard lock(one_writer);
@@ -65,7 +77,8 @@ std::pair<std::string, std::string> job_and_hash(const std::string& kept_name) {
 }
 
 // `owners` has those of the jobs that have been looked at.
-Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, Owners>& owners) {
+Stray describe(const fs::path& dir, const fs::path& file, const Evidence& evidence,
+               std::map<std::string, Owners>& owners) {
   const auto [job, hash] = job_and_hash(file.filename());
   const Json header = header_of_kept(file);
   Stray stray{.job = job, .blob = {hash, fs::file_size(file)}, .path = file};
@@ -84,7 +97,7 @@ Stray describe(const fs::path& dir, const fs::path& file, std::map<std::string, 
     });
   }
   if (!stray.life.empty() && !is_early(stray.life)) return stray;
-  if (!owners.contains(job)) owners[job] = read_owners(dir, job);
+  if (!owners.contains(job)) owners[job] = settle_owners(read_owners(dir, job), evidence);
   stray.life = owners[job][hash];
   if (stray.life.starts_with('~')) stray.life.erase(0, 1);  // see keeper/annex_notes.hpp
   stray.is_unaccepted = stray.life.ends_with(unaccepted_mark);
@@ -158,7 +171,9 @@ void note_unaccepted(const fs::path& dir, const std::string& job, const std::str
         std::string& owner = owners[blob.hash];
         const bool is_free =
             owner.empty() ? !is_kept(dir, kept_name(job, blob)) : owner.ends_with(unaccepted_mark);
-        owner = is_free ? life + unaccepted_mark : life;
+        if (owner == life) continue;
+        owner = is_free ? life + unaccepted_mark
+                        : life + borrowed_mark + owner.substr(owner.find(borrowed_mark) + 1);
       }
     });
   });
@@ -167,7 +182,7 @@ void note_unaccepted(const fs::path& dir, const std::string& job, const std::str
 void note_accepted(const fs::path& dir, const std::string& job, const std::string& life) {
   change_owners(dir, job, [&](Owners& owners) {
     for (auto& [hash, owner] : owners) {
-      if (owner == life + unaccepted_mark) owner = life;
+      if (owner == life + unaccepted_mark || owner.starts_with(life + borrowed_mark)) owner = life;
     }
   });
 }
@@ -216,7 +231,7 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
     const std::string name = file.filename();
     if (evidence.wanted.contains(name)) continue;
     try {
-      Stray stray = describe(dir, file, owners);
+      Stray stray = describe(dir, file, evidence, owners);
       const Lives& known = stray.is_result || stray.is_annex ? evidence.settled : evidence.listed;
       const bool is_over =
           known.contains(stray.life) || (stray.is_provisional && evidence.ended.contains(stray.life));

@@ -22,7 +22,7 @@ inline constexpr const char* deletions_file = "deleted";
 void note_owner(const fs::path& dir, const std::string& job, const std::string& life, const Names& hashes);
 // Before a job is accepted, the note says so, and names every file that is about to be kept. Such files go if
 // a later coordinator does not have the job, whereas an accepted job's stay, since a catalog may have gone
-// back.
+// back. A file that was there before then goes back to the job that had it.
 void note_unaccepted(const fs::path& dir, const std::string& job, const std::string& life,
                      const std::vector<Blob>& blobs);
 // Throws if the disk fails.
@@ -39,6 +39,7 @@ void forget_unkept_owners(const fs::path& dir);
 // What a coordinator says of the kept files. A catalog may have gone back, so its silence proves nothing.
 struct Evidence {
   std::set<std::string> wanted;
+  bool lists_all = true;        // otherwise `listed` has only some of what follows
   Lives listed;                 // which the catalog has, or has deleted
   Lives settled;                // those of them that it has deleted, which alone lose a done result
   Lives ended;                  // those that are done or cancelled, and so need no provisional result

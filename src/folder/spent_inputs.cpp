@@ -46,8 +46,9 @@ void SpentInputs::drop(const fs::path& dir, BlobStore& blobs) {
     return wanted.contains(file.filename()) ||
            (!owned.contains(file.filename()) && !deleted_.has_had_id(file.stem()));
   });
-  (void)blobs.release(sort_kept(dir, files, {.listed = deleted_.lives, .settled = deleted_.lives}).spent,
-                      {UINT64_MAX, 0}, std::bind_front(forget_owners, dir));
+  (void)blobs.release(
+      sort_kept(dir, files, {.lists_all = false, .listed = deleted_.lives, .settled = deleted_.lives}).spent,
+      {UINT64_MAX, 0}, std::bind_front(forget_owners, dir));
 }
 
 }  // namespace troth::keeper
