@@ -7,3 +7,4 @@
 - **Tests.** `AwayTest` in tests/cluster/account/test_deletions.py.
 - **Cost.** Each `troth delete` takes the inventory once more.
 - **Left.** The inventory has only what some machine has listed. A result whose holders have been down since the restore, or went down while its job was taking it up, goes with the job that made it, if that is deleted.
+  That is no loss: the command has named that job, and the result is of the same life. Nor can it be known, since every disk that is up is as if the job had never been done. The refusal is a courtesy where there is evidence.

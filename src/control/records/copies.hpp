@@ -68,11 +68,12 @@ struct KeepRequest {
   unsigned copies = 1;  // on that machine
   bool is_result = false;
   bool provisional = false;      // a result whose job the catalog does not have as done
+  bool was_confirmed = false;    // but a lost catalog had, so that its copies get no mark
   bool accepted = true;          // the catalog has the job
   std::vector<Blob> unrecorded;  // letters that the catalog lacks
   bool reread = false;           // copies that it has count only once they have been read
 };
-TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, accepted,
-           unrecorded, reread)
+TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, was_confirmed,
+           accepted, unrecorded, reread)
 
 }  // namespace troth::keeper

@@ -38,6 +38,8 @@ struct Leadership {
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();
   CopyRota rota;
   Duration commit_gap{};  // the least time between two checkpoints of one job
+  // The repairer sets this. Whether a job was once done with that result or segment, in a lost past.
+  std::function<bool(const std::string& hash)> was_confirmed;
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

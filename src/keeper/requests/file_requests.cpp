@@ -86,7 +86,7 @@ Json FileRequests::keep(const KeepRequest& request) {
     if (nameless.size() == blobs.size()) return note_unaccepted(machine_.dir(), job, life, blobs);
     forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
   });
-  const std::vector<Blob> marked = request.provisional ? blobs : request.unrecorded;
+  const std::vector<Blob> marked = request.provisional && !request.was_confirmed ? blobs : request.unrecorded;
   Json answer = Json::object();
   const auto keep_blob = [&](const Blob& blob) {
     if (!fs::exists(machine_.dir() / kept_folder / "node0" / kept_name(job, blob)))

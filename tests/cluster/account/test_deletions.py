@@ -125,6 +125,19 @@ class WaitingCase(PastCase):
 
 
 class CancelTest(WaitingCase):
+    def test_a_cancel_takes_no_confirmed_result_whose_copies_were_made_again_meanwhile(self) -> None:
+        self.up(2)
+        digest = self.wait_for_room()
+        for copy in list(self.dir.glob(f"machines/*/kept/*/a.{digest}")):
+            self.troth("down")
+            copy.unlink()
+            self.troth("up")
+            eventually("it is copied again", copy.exists)
+            eventually("it waits for room", lambda: "No space" in self.job("a")["waiting"])
+        self.troth("cancel", "a")
+        self.await_a_release()
+        self.assertEqual(self.troth("result", f"a@{digest}", "--out", self.out), "1\n")
+
     def test_a_cancel_hides_no_result_whose_holders_are_down(self) -> None:
         self.up(4)
         voters = self.settle()["catalog"]["holders"]

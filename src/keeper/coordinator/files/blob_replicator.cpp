@@ -285,6 +285,7 @@ void BlobReplicator::advance() {
                             .copies = charge_.is_result && wanted == 1 ? 2U : 1U,
                             .is_result = charge_.is_result,
                             .provisional = charge_.is_result && !charge_.recorded,
+                            .was_confirmed = leadership_.was_confirmed(charge_.blobs.front().hash),
                             .accepted = charge_.is_result || charge_.recorded,
                             .unrecorded = unrecorded,
                             .reread = must_reread_ || is_last_copy};

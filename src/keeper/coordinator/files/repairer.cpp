@@ -15,6 +15,15 @@ constexpr std::size_t jobs_for_each_further_tick = 500;
 
 }  // namespace
 
+Repairer::Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted, Inventory& inventory)
+    : leadership_(leadership),
+      jobs_(jobs),
+      deleted_(deleted),
+      inventory_(inventory),
+      lifetime_(leadership.machine.loop) {
+  leadership_.was_confirmed = [this](const std::string& hash) { return confirmed_.contains(hash); };
+}
+
 void Repairer::advance() {
   std::erase_if(busy_, [this](const std::string& id) {
     const auto found = jobs_.find(id);
@@ -533,6 +542,10 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))
       superseded_results_.insert(stray.blob.hash);
     if (stray.is_result && is_not_its_jobs) pasts_[stray.blob.hash] = {.job = stray.job, .life = stray.life};
+    if (stray.is_result && !stray.is_provisional && is_set_aside(stray)) {
+      confirmed_.insert(stray.blob.hash);
+      for (const Blob& segment : stray.segments) confirmed_.insert(segment.hash);
+    }
     if (!stray.is_result || stray.life.empty() || !stray.is_sound) continue;
     // Terms go back with the catalog, so the order of lives alone proves nothing.
     const std::string other = latest_deleted(stray.job);

@@ -18,12 +18,7 @@ using Jobs = std::map<std::string, std::unique_ptr<Job>>;
 
 class Repairer {
  public:
-  Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted, Inventory& inventory)
-      : leadership_(leadership),
-        jobs_(jobs),
-        deleted_(deleted),
-        inventory_(inventory),
-        lifetime_(leadership.machine.loop) {}
+  Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted, Inventory& inventory);
 
   // Goes on with the round, as far as there is room.
   void advance();
@@ -132,6 +127,7 @@ class Repairer {
   std::set<std::string> superseded_;          // those lives whose id another job has had since
   std::set<std::string> superseded_results_;  // by hash, where a life does not tell them from the job's
   std::map<std::string, Stray> pasts_;        // those of them whose lives the catalog has, by hash
+  std::set<std::string> confirmed_;           // the hashes of such results and their segments
   std::set<std::string> once_superseded_;     // those that folders had from earlier coordinators
   std::set<std::string> remade_;              // those, or deleted ones, with which their jobs are done
   SetAsideCopier copier_{leadership_};
