@@ -128,8 +128,10 @@ void GroupPlan::move(Group& group, const std::string& machine, Instant now) {
         static_cast<double>(group.tasks() - std::min(group.tasks(), group.order.saved_tasks));
     at_stake = std::max(at_stake, std::min(unsaved / usual_.pace(), group.seconds_until(now)));
   }
+  // A young attempt's tally has no tasks only because it is sampled.
+  const bool is_at_a_stand = group.tally.tasks == 0 && now > group.attempt_began + Pace::window;
   const bool is_hopeless =
-      group.tally.tasks == 0 || (hand.is_starved && at_stake * starved_share < group.seconds_to_move());
+      is_at_a_stand || (hand.is_starved && at_stake * starved_share < group.seconds_to_move());
   group.moves_by = now + to_duration(is_hopeless ? 0 : std::max(at_stake, group.seconds_to_move()));
   group.bound_for = machine;
   group.moves = machine.empty() ? 0 : group.moves + 1;
