@@ -33,7 +33,8 @@ Jobs from before there were lives get `0-N`, which another past can give to anot
 - *Cost:* if a catalog goes back to before its first upgrade and lacks an early result, stopped folders give that only as `ID@HASH`.
 
 A folder needs no more than `"format": 2` in `keeper.json`, which its keeper writes before it keeps anything. e7665cb and earlier refuse that. Later ones
-read `keeper.spare`, and stop at the coordinator's record.
+read `keeper.spare`, and refuse the coordinator's record. On such folders `troth up` of 4e8ca06 and of 6777516b each failed after its minute, and no kept file went.
+e7665cb was read, and not run.
 
 ## What stays, against the first plan
 

@@ -29,9 +29,10 @@ bool holds_another_jobs_logs(const fs::path& folder, const std::string& life, do
   return !time.empty() && time != fmt::format("{:.6f}", submitted_at);
 }
 
-void claim_log_folder(const fs::path& folder, const std::string& life, double submitted_at) {
+void claim_log_folder(const fs::path& folder, const std::string& life) {
   const std::lock_guard lock(claims);
-  if (holds_another_jobs_logs(folder, life, submitted_at)) discard(folder);
+  // No job that runs has had its time noted.
+  if (holds_another_jobs_logs(folder, life, 0)) discard(folder);
   fs::create_directories(folder);
   if (life_of_logs(folder) != life) replace_file(note_in(folder), life + "\n");
 }

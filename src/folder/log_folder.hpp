@@ -17,7 +17,7 @@ namespace troth::keeper {
                                            double submitted_at);
 
 // Makes the folder, emptying it first if it is another job's.
-void claim_log_folder(const fs::path& folder, const std::string& life, double submitted_at);
+void claim_log_folder(const fs::path& folder, const std::string& life);
 
 // `is_deleted` is given "" for a folder that notes no life.
 void drop_logs_if(const fs::path& folder, const std::function<bool(const std::string& life)>& is_deleted);

@@ -113,6 +113,31 @@ TEST(StoredDeletions, OutlastThousandsOfCoordinators) {
   EXPECT_TRUE(read.has_had_id("early"));
 }
 
+TEST(StoredDeletions, KeepEveryResultThatNamesNoLife) {
+  constexpr std::uint64_t jobs = 1500;
+  const Deletions read = read_stored_deletions(records_after([&](Ledger& ledger) {
+    Deletions deleted;
+    for (std::uint64_t job = 1; job <= jobs; ++job)
+      record_deletion(ledger, deleted, "job", name_life(earliest_reign, job), std::to_string(job));
+  }));
+  EXPECT_EQ(read.early_results.size(), jobs);
+}
+
+TEST(OldRecord, IsConvertedOnceAndKeepsItsMail) {
+  const JobRecord old{.submission = {.id = "a"}, .sequence = 3, .checkpoint = {.attempt = 1}};
+  std::vector<catalog::Record> records{{board_key(job_prefix, "a"), to_text(old), 1},
+                                       {mail_key("0-3", 0), MailPage().text(), 1}};
+  const StoredJobs first = read_jobs(records);
+  EXPECT_TRUE(first.converted.contains("a") && first.jobs.at(0).held);
+  EXPECT_EQ(first.jobs[0].checkpoint, Checkpoint());
+  EXPECT_TRUE(first.mail.contains("0-3") && first.stray_keys.empty());
+
+  records[0].value = to_text(first.jobs[0]);
+  const StoredJobs second = read_jobs(records);
+  EXPECT_TRUE(second.converted.empty());
+  EXPECT_EQ(Json(second.jobs), Json(first.jobs));
+}
+
 TEST(Inventory, KeepsVeryManyFilesInShortRecords) {
   Holdings files;
   for (unsigned file = 0; file < 200'000; ++file) files[std::to_string(file)] = {"m0", "m1"};

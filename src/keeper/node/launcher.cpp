@@ -101,7 +101,7 @@ Prepared take_stock(Machine& machine, const Order& order, bool working) {
     machine.blobs.require_inodes();
     for (const char* name : {"bin", "output", "result", "scratch"})
       fs::create_directories(prepared.folder / name);
-    claim_log_folder(machine.logs_of(job), order.life, order.submitted_at);
+    claim_log_folder(machine.logs_of(job), order.life);
     prepared.output =
         std::make_shared<OutputCapture>(prepared.folder / "output", machine.logs_of(job), order.attempt);
     prepared.trace_bytes = room_for_trace(machine.logs_of(job), machine.shape.domains);

@@ -29,8 +29,7 @@ void Job::note_groups(GroupTally latest) {
 
 bool Job::has_unsaved_groups() const {
   const GroupTally& all = record_.groups;
-  // Earlier releases recorded neither the dispatcher nor how many were out.
-  return all.out > 0 || all.done > record_.groups_saved || (all.dispatcher.empty() && all.checkpoints > 0);
+  return all.out > 0 || all.done > record_.groups_saved;
 }
 
 std::uint64_t Job::count_tasks() const {

@@ -1,5 +1,5 @@
 // The deletions as the catalog holds them. One record has the latest. What would make that grow without bound
-// lies in small records beside it: each older reign's lives, and the id of each job of an earlier version.
+// lies in small records beside it: each older reign's lives, and the id and result of each job of reign 0.
 #pragma once
 
 #include "folder/lives.hpp"
