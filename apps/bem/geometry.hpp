@@ -49,6 +49,8 @@ template <class T, Integrals integrals = Integrals::operator_itself>
 struct Layer {
   using Scalar = T;
   static constexpr bool smooth = true;
+  // Its columns differ only as the cells do, and the weights say by how much.
+  static constexpr bool graded = true;
 
   Geometry geometry;
   double wavenumber = 0;

@@ -32,13 +32,17 @@ class Evened {
  private:
   using Scales = troth::buffer<double>;
 
-  static constexpr double least_spread = 0x1p16;
+  // Far below Spread's limit, since a row's norm grows with its number of entries, and its largest does not.
+  static constexpr double least_spread = 4;
   // Past this, the digits that entries lose below a double's range would count.
   static constexpr double most_magnified = 0x1p960;
   // Likewise for a load.
   static constexpr double least_load = 0x1p-900;
   // A solution's own rounding is near this.
   static constexpr double least_error = 1e-15;
+  // Factors that improve on this are in doubles. With floats, residuals are summed plainly, and their
+  // rounding is an error in y that refinement does not report and C magnifies.
+  static constexpr double roughest = 1e-3;
 
   struct Work {
     Sense sense;
@@ -72,12 +76,7 @@ class Evened {
 
   // One for each row of the block.
   static std::vector<double> find_scales(const Op& op, Block block) {
-    std::vector<double> sizes(block.rows.size());
-    op.entries(block).for_each_tile([&](Index row, Index /*column*/, View<T> tile) {
-      for (Index j = 0; j < tile.columns; ++j) {
-        for (Index i = 0; i < tile.rows; ++i) sizes[row + i] = worse(sizes[row + i], larger_part(tile(i, j)));
-      }
-    });
+    std::vector<double> sizes = largest_in_rows(op, block);
     for (double& size : sizes) size = std::isnormal(size) ? std::ldexp(1.0, -std::ilogb(size)) : INFINITY;
     return sizes;
   }
@@ -108,6 +107,7 @@ class Evened {
     if (std::max(rows.max, 1.0) * std::max(columns.max, 1.0) <= most_magnified) {
       Factorization<Op> even = lu;
       even.matrix.op = troth::ready(op);
+      even.accuracy.tolerance = std::min(even.accuracy.tolerance, roughest);
       const auto finer = FinerFactors<Op>::start(even, {panel.columns});
       refined = troth::spawn<attempt>(work, finer.team, finer.lu, work.tolerance);
     }

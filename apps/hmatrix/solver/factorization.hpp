@@ -94,6 +94,7 @@ namespace detail {
 template <Operator Op>
 struct Transposed {
   using Scalar = typename Op::Scalar;
+  static constexpr bool has_graded_rows = is_graded<Op>;
 
   Op op;
 
@@ -179,7 +180,8 @@ class Attempts {
   static troth::future<Solved<Op>> judge(const Factorization<Op>& lu, troth::team team, double tolerance,
                                          const Vectors<T>& b, const Matrix<T>& panel,
                                          const Refined<T>& refined) {
-    if (refined.quality.meets(tolerance) || !FinerFactors<Op>::exist(lu))
+    const bool is_uneven = refined.quality.steps == 0;  // No factors would help.
+    if (refined.quality.meets(tolerance) || is_uneven || !FinerFactors<Op>::exist(lu))
       return troth::ready(Solved<Op>{refined, lu, team});
     const auto finer = FinerFactors<Op>::start(lu, {panel.columns});
     return troth::spawn<start>(finer.team, finer.lu, tolerance, b);

@@ -25,8 +25,6 @@ class PairedScales {
   }
 
  private:
-  using T = typename Op::Scalar;
-
   // Sizes are logarithms here. A row is scaled by tilt - diagonal / 2, and a column by -tilt - diagonal / 2.
   struct Forest {
     std::vector<double> diagonal, tilt;
@@ -44,14 +42,6 @@ class PairedScales {
     int exponent = 0;
     const double rest = 2 * std::frexp(size, &exponent) - 1;
     return exponent - 1 + rest * (4 - rest) / 3;
-  }
-
-  static std::vector<double> sizes_along(const Op& op, Block block, Index row, Direction direction) {
-    std::vector<T> line(block.columns.size());
-    op.entries(block).evaluate(row, 0, direction, {line.data(), std::ssize(line), 1});
-    std::vector<double> sizes(line.size());
-    std::ranges::transform(line, sizes.begin(), larger_part<T>);
-    return sizes;
   }
 
   static troth::future<Op> grow(const Hierarchy<Op>& matrix, const Forest& so_far) {

@@ -5,6 +5,9 @@
 // solution, which differs from A's solution x by (1 + G + G^2 + ...) F^-1 (A - K) x. Random probes bound the
 // norms of both matrices, and those with F^-1 on the right, which are the same for the transposed system.
 // A's product with the probes reads every entry, whatever the operator declares.
+//
+// Only the rounding does not transpose. So a third set of probes takes the transposed system's own steps. And
+// the argument takes a substitution for linear, so a matrix with uneven rows or columns gets no proof.
 #pragma once
 
 #include "hmatrix/solver/kept_operator.hpp"
@@ -27,8 +30,8 @@ struct Proved {
   KeptOperator<Op> kept{};
   std::array<Bounds, 2> bounds{};  // By Sense.
 
-  // If not, the kernel or doubles have too few digits for a proof, and each solve must be checked against the
-  // entries.
+  // If not, the matrix is uneven, or the kernel or doubles have too few digits for a proof. Each solve must
+  // then be checked against the entries.
   [[nodiscard]] bool holds() const { return !kept.bands.empty(); }
 };
 
@@ -53,8 +56,9 @@ class Prover {
 
  private:
   using T = typename Op::Scalar;
-  using Pair = std::array<Vectors<T>, 2>;  // By Sense.
-  using Norms = std::vector<double>;       // The same.
+  // For G, for G with F^-1 on the right, and for the transposed system's G.
+  using Sets = std::array<Vectors<T>, 3>;
+  using Norms = std::vector<double>;  // One for each set.
 
   static constexpr std::uint32_t most_rounds = 4;
   static constexpr double least_contraction = 0.25;
@@ -73,8 +77,8 @@ class Prover {
   struct Findings {
     KeptOperator<Op> kept;  // It has no bands if the matrix did not compress.
     Vectors<T> exact{};
-    Norms leak{};                      // Of F^-1 (A - K).
-    Norms first{}, last{}, sum{0, 0};  // Of the powers of G.
+    Norms leak{};                         // Of F^-1 (A - K). The last is only that of the rounding.
+    Norms first{}, last{}, sum{0, 0, 0};  // Of the powers of G.
     std::uint32_t rounds = 0;
 
     [[nodiscard]] bool contracts() const { return std::ranges::max(last) <= least_contraction; }
@@ -101,32 +105,36 @@ class Prover {
       return troth::spawn<Probes<T>::draw>(hints, matrix.rows_of(k).begin, matrix.rows_of(k).size(),
                                            Probes<T>::count);
     });
-    const Pair probes{weighed(matrix, random, true), random};
-    const Pair operands = operands_for(lu, probes);
+    const Sets probes{weighed(matrix, random, true), random, random};
+    const Sets operands = operands_for(lu, probes);
     if (trial.exact.empty()) trial.exact = ExactResidual<Op>::product(matrix, joined(matrix, operands, 1));
-    const Pair truth = parted(matrix, trial.exact, 1);
-    const Pair images = times(matrix, kept, operands);
-    const Pair leaks{substitute(lu, Sense::plain, minus(matrix, truth[0], images[0])),
-                     minus(matrix, truth[1], images[1])};
-    const Pair next = stepped(lu, probes, images);
-    return troth::spawn<note_leak>(lu, Findings{kept, trial.exact}, norms_of(matrix, leaks), next,
-                                   norms_of(matrix, next));
+    const Sets truth{half(matrix, trial.exact, 0, 1), half(matrix, trial.exact, 1, 1),
+                     kept.times(matrix, Sense::transposed, random)};
+    const Sets images = times(matrix, kept, operands);
+    const Sets leaks = finished(lu, differences(matrix, truth, images));
+    const Sets next = stepped(lu, probes, images);
+    return troth::spawn<note_leak>(lu, Findings{kept, trial.exact},
+                                   Spread::of_rows(matrix, truth[0], Probes<T>::count),
+                                   Spread::of_rows(matrix, truth[2], Probes<T>::count),
+                                   norms_of(matrix, leaks), next, norms_of(matrix, next));
   }
 
-  static troth::future<Findings> note_leak(const Factorization<Op>& lu, Findings found, const Norms& leak,
-                                           const Pair& probes, const Norms& norms) {
+  static troth::future<Findings> note_leak(const Factorization<Op>& lu, Findings found, const Spread& rows,
+                                           const Spread& columns, const Norms& leak, const Sets& probes,
+                                           const Norms& norms) {
+    if (!rows.is_even() || !(is_graded<Op> || columns.is_even())) return troth::ready(Findings{});
     found.leak = leak;
     found.first = norms;
     return note_round(lu, std::move(found), probes, norms);
   }
 
-  static troth::future<Findings> note_round(const Factorization<Op>& lu, Findings found, const Pair& probes,
+  static troth::future<Findings> note_round(const Factorization<Op>& lu, Findings found, const Sets& probes,
                                             const Norms& norms) {
     const bool halves = found.last.empty() || std::ranges::max(norms) < std::ranges::max(found.last) / 2;
     found.last = norms;
     std::ranges::transform(found.sum, norms, found.sum.begin(), std::plus());
     if (found.contracts() || !halves || ++found.rounds == most_rounds) return troth::ready(std::move(found));
-    const Pair next = stepped(lu, probes, times(lu.matrix, found.kept, operands_for(lu, probes)));
+    const Sets next = stepped(lu, probes, times(lu.matrix, found.kept, operands_for(lu, probes)));
     return troth::spawn<note_round>(lu, found, next, norms_of(lu.matrix, next));
   }
 
@@ -134,13 +142,15 @@ class Prover {
                                          const Findings& found) {
     const auto give_up = [&] { return troth::ready(Proved<Op>{lu, team, trial.tolerance}); };
     if (found.kept.bands.empty()) return give_up();
-    Proved<Op> proved{lu, team, trial.tolerance, found.kept};
-    double bias = 0;
-    for (std::size_t sense = 0; sense < 2; ++sense) {
-      const double lag = found.sum[sense] / (1 - found.last[sense]);
-      proved.bounds[sense] = {lag, margin * (1 + lag) * found.leak[sense]};
-      bias = worse(bias, proved.bounds[sense].bias);
-    }
+    const auto lag = [&](std::size_t set) { return found.sum[set] / (1 - found.last[set]); };
+    const auto bounds = [](double lags, double leak) { return Bounds{lags, margin * (1 + lags) * leak}; };
+    Proved<Op> proved{
+        lu,
+        team,
+        trial.tolerance,
+        found.kept,
+        {bounds(lag(0), found.leak[0]), bounds(worse(lag(1), lag(2)), found.leak[1] + found.leak[2])}};
+    const double bias = worse(worse(0, proved.bounds[0].bias), proved.bounds[1].bias);
     const double allowed = trial.tolerance / 2;
     if (found.contracts() && bias <= allowed) return troth::ready(std::move(proved));
 
@@ -167,31 +177,41 @@ class Prover {
     return troth::spawn<attempt>(finer.team, finer.lu, trial);
   }
 
-  // G takes the first probes p to p - F^-1 K p, and the second to p - K F^-1 p.
-  static Pair operands_for(const Factorization<Op>& lu, const Pair& probes) {
-    return {probes[0], substitute(lu, Sense::plain, probes[1])};
+  // G takes the first probes p to p - F^-1 K p, the second to p - K F^-1 p, and the third to p - F^-T K^T p.
+  static Sets operands_for(const Factorization<Op>& lu, const Sets& probes) {
+    return {probes[0], substitute(lu, Sense::plain, probes[1]), probes[2]};
   }
-  static Pair times(const Hierarchy<Op>& matrix, const KeptOperator<Op>& kept, const Pair& operands) {
-    return parted(matrix, kept.times(matrix, Sense::plain, joined(matrix, operands, stretch)), 1 / stretch);
+  static Sets times(const Hierarchy<Op>& matrix, const KeptOperator<Op>& kept, const Sets& operands) {
+    const auto multiple = [&](const Vectors<T>& x, double factor) {
+      return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+        return troth::spawn<scaled<T>>(hints, x[k], factor);
+      });
+    };
+    const Vectors<T> both = kept.times(matrix, Sense::plain, joined(matrix, operands, stretch));
+    return {half(matrix, both, 0, 1 / stretch), half(matrix, both, 1, 1 / stretch),
+            multiple(kept.times(matrix, Sense::transposed, multiple(operands[2], stretch)), 1 / stretch)};
   }
-  static Pair stepped(const Factorization<Op>& lu, const Pair& probes, const Pair& images) {
-    return {minus(lu.matrix, probes[0], substitute(lu, Sense::plain, images[0])),
-            minus(lu.matrix, probes[1], images[1])};
+  static Sets finished(const Factorization<Op>& lu, const Sets& images) {
+    return {substitute(lu, Sense::plain, images[0]), images[1], substitute(lu, Sense::transposed, images[2])};
+  }
+  static Sets differences(const Hierarchy<Op>& matrix, const Sets& a, const Sets& b) {
+    return {minus(matrix, a[0], b[0]), minus(matrix, a[1], b[1]), minus(matrix, a[2], b[2])};
+  }
+  static Sets stepped(const Factorization<Op>& lu, const Sets& probes, const Sets& images) {
+    return differences(lu.matrix, probes, finished(lu, images));
   }
 
-  static Vectors<T> joined(const Hierarchy<Op>& matrix, const Pair& pair, double factor) {
+  // The first two sets, side by side.
+  static Vectors<T> joined(const Hierarchy<Op>& matrix, const Sets& sets, double factor) {
     return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-      return troth::spawn<Probes<T>::pair>(hints, pair[0][k], pair[1][k], factor);
+      return troth::spawn<Probes<T>::pair>(hints, sets[0][k], sets[1][k], factor);
     });
   }
 
-  static Pair parted(const Hierarchy<Op>& matrix, const Vectors<T>& both, double factor) {
-    const auto half = [&](Index which) {
-      return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-        return troth::spawn<Probes<T>::half>(hints, both[k], which, factor);
-      });
-    };
-    return {half(0), half(1)};
+  static Vectors<T> half(const Hierarchy<Op>& matrix, const Vectors<T>& both, Index which, double factor) {
+    return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+      return troth::spawn<Probes<T>::half>(hints, both[k], which, factor);
+    });
   }
 
   static Vectors<T> weighed(const Hierarchy<Op>& matrix, const Vectors<T>& x, bool inversely) {
@@ -209,9 +229,9 @@ class Prover {
     });
   }
 
-  static std::vector<troth::future<double>> norms_of(const Hierarchy<Op>& matrix, const Pair& images) {
+  static std::vector<troth::future<double>> norms_of(const Hierarchy<Op>& matrix, const Sets& images) {
     std::vector<troth::future<double>> norms;
-    for (const Vectors<T>& each : {weighed(matrix, images[0], false), images[1]}) {
+    for (const Vectors<T>& each : {weighed(matrix, images[0], false), images[1], images[2]}) {
       norms.push_back(troth::spawn<Probes<T>::bound>(
           matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
             return troth::spawn<Probes<T>::gram>(hints, each[k]);

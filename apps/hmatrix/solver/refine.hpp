@@ -6,13 +6,13 @@
 // 2. The inverse is blind in no direction. So some probes go through the same steps: random guesses at the
 //    solution of A z = 0. Each has a part of about 1 along any direction, so what remains of them bounds what
 //    can remain of any error.
-// 3. The correction has lost no faint row to rounding; see row_check.hpp.
+// 3. Rows and columns are even, so that the correction has lost none to rounding; see spread.hpp.
 #pragma once
 
 #include <numbers>
 
 #include "hmatrix/solver/exact_residual.hpp"
-#include "hmatrix/solver/row_check.hpp"
+#include "hmatrix/solver/spread.hpp"
 
 namespace hmatrix {
 
@@ -22,7 +22,7 @@ inline constexpr std::uint32_t most_steps = 12;
 struct Quality {
   double error = std::numeric_limits<double>::infinity();     // Of the solution, against a dense solve.
   double residual = std::numeric_limits<double>::infinity();  // On a sample of rows, with no compression.
-  std::uint32_t steps = 0;                                    // Corrections.
+  std::uint32_t steps = 0;                                    // Corrections. An uneven system gets none.
 
   [[nodiscard]] bool meets(double tolerance) const {
     return error <= tolerance && residual <= 10 * tolerance;
@@ -69,7 +69,6 @@ class Refinement {
     double tolerance;
     Precision precision;  // Of the inverse.
     Vectors<T> x{};       // The probes are its last columns.
-    std::vector<troth::future<std::vector<double>>> row_norms{};
     Quality quality{};
     double last_correction = unknown;
     double last_probe = unknown;
@@ -103,20 +102,15 @@ class Refinement {
       return is_plain ? troth::spawn<with_rough_probes>(hints, matrix.rows_of(panel).begin, sums[panel])
                       : sums[panel];
     });
-    if (work.row_norms.empty()) {
-      work.row_norms = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-        return troth::spawn<RowCheck::norms_of_rows<T>>(hints, residual[panel], probes);
-      });
-    }
-    const auto checks = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
-      return troth::spawn<RowCheck::of_panel<T>>(hints, work.row_norms[panel], residual[panel]);
-    });
-    return troth::spawn<correct>(work, troth::spawn<RowCheck::join>(checks),
+    // Only the first probes are random.
+    const auto spread =
+        work.quality.steps == 0 ? Spread::of_system(matrix, residual, probes) : troth::ready(Spread{});
+    return troth::spawn<correct>(work, spread,
                                  troth::spawn<Inverse::solve>(work.inverse, residual, correction_tolerance));
   }
 
-  static troth::future<Refined<T>> correct(Work work, const RowCheck& rows, const Vectors<T>& correction) {
-    if (correction.empty()) return troth::ready(Refined<T>{});
+  static troth::future<Refined<T>> correct(Work work, const Spread& spread, const Vectors<T>& correction) {
+    if (correction.empty() || !spread.is_even()) return troth::ready(Refined<T>{});
     const Hierarchy<Op>& matrix = work.matrix;
     Vectors<T>& x = work.x;
     const auto sizes = matrix.for_each_panel([&](std::uint32_t panel, const troth::hints& hints) {
@@ -124,10 +118,10 @@ class Refinement {
       return troth::spawn<weigh>(hints, matrix.op_of(panel), matrix.rows_of(panel).begin, correction[panel],
                                  x[panel]);
     });
-    return troth::spawn<judge>(work, rows, troth::spawn<join_norms>(sizes));
+    return troth::spawn<judge>(work, troth::spawn<join_norms>(sizes));
   }
 
-  static troth::future<Refined<T>> judge(Work work, const RowCheck& rows, const Matrix<double>& sizes) {
+  static troth::future<Refined<T>> judge(Work work, const Matrix<double>& sizes) {
     const Index loads = sizes.columns - probes;
     const double correction = largest_ratio(sizes.view().column_range(0, loads));
     double probe = 0;
@@ -152,7 +146,6 @@ class Refinement {
       const double rounding = growth * std::numeric_limits<double>::epsilon();
       quality.error = worse(quality.error, std::min(probe, growth * correction) + rounding);
     }
-    if (rows.refutes(sizes.view().column_range(0, loads))) quality.error = unknown;
     if (quality.error <= work.tolerance) return finish(work);
 
     const bool converging =

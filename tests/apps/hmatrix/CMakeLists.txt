@@ -14,8 +14,8 @@ set_target_properties(hmatrix_program hmatrix_short_range hmatrix_table_program 
 
 # Debian's interpreter has Debian's numpy, which another Python on the PATH may not.
 find_program(BEM_PYTHON python3 HINTS /usr/bin)
-set(files library kernels kernels kernels declared declared)
-set(groups Library Kernels Once Further Small Large)
+set(files library kernels kernels kernels declared declared uneven)
+set(groups Library Kernels Once Further Small Large Uneven)
 foreach(file group IN ZIP_LISTS files groups)
   string(TOLOWER ${group} name)
   add_test(NAME hmatrix_${name} COMMAND ${with_own_tmpdir}

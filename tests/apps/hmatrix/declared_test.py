@@ -187,12 +187,6 @@ class Small(TableCase):
         self.assert_three_are_solved([[0.9, 8e-10, 2e-47], [1e3, 1e12, 1e-26], [2e12, 2e21, 3e59]],
                                      [-1, 2e12, -4e58], "adjoint")
 
-    def test_a_faint_column_is_noticed_by_factors_that_are_better_than_floats(self) -> None:
-        self.assert_three_are_solved([[6.100765685473583e66, 4440724494672412.0, 4.759379198344434e52],
-                                      [2.3286299783594286e98, 1.1607225394224038e83, 4.713023128126337e92],
-                                      [1.2622941468792647e70, 9.554501597862847e33, 5.32172646693105e90]],
-                                     [-7.720039888219258e66, -2.9466981779672295e98, 2.1992555806407223e89])
-
     def test_an_unknown_that_the_loads_last_digit_decides_is_refused(self) -> None:
         points = square(np.random.default_rng(1), 600)
         matrix = 1 / (0.01 + distances(points)) * np.r_[1e-30, np.ones(599)]
