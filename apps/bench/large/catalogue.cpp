@@ -8,7 +8,7 @@ namespace {
 
 constexpr double node_us = 2;
 constexpr Word batches_in_a_round = 64;
-constexpr double tasks_for_each_node = 24;  // in a round, about
+constexpr double tasks_for_each_node = 37;  // in a round, about
 constexpr Word most_nodes = 1 << 20;
 
 // A subtree's nodes have consecutive numbers, and its root has the first.

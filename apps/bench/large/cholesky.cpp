@@ -5,6 +5,8 @@
 namespace bench::cholesky {
 namespace {
 
+constexpr double kernel_us = 1000;  // at most, since the mesh grows in whole steps
+
 // For each column, the rows that the factor has. They are sorted, and start with the diagonal.
 using Structure = std::vector<std::vector<Word>>;
 
@@ -45,21 +47,24 @@ Structure structure_of(Word seed, Word side) {
   return rows;
 }
 
+double kernels_in(const Structure& matrix) {
+  Word count = 0;
+  for (const std::vector<Word>& rows : matrix) count += triangle(rows.size());
+  return static_cast<double>(count);
+}
+
 Structure matrix_of(const Settings& settings) {
-  const auto kernels_at = [&](double side) {
-    Word count = 0;
-    for (const std::vector<Word>& column : structure_of(settings.seed, rounded(side)))
-      count += triangle(column.size());
-    return count;
-  };
-  const double too_small = std::max(2.0, std::cbrt(share_of_work(settings, kernel_us) / 20));
-  return structure_of(settings.seed, rounded(size_for(settings, too_small, kernels_at)));
+  const auto at = [&](double side) { return structure_of(settings.seed, rounded(side)); };
+  const double kernels = share_of_work(settings, kernel_us);
+  return at(size_for(kernels, std::max(2.0, std::cbrt(kernels / 20)),
+                     [&](double side) { return kernels_in(at(side)); }));
 }
 
 // Returns the last pivot, which depends on every kernel.
 template <class Kernels>
 typename Kernels::Tile factor_matrix(Kernels& kernels, const Settings& settings) {
   const Structure matrix = matrix_of(settings);
+  kernels.mean_us = 1e6 * settings.work_seconds / kernels_in(matrix);
   std::vector<std::vector<typename Kernels::Tile>> columns;
   for (const std::vector<Word>& rows : matrix) columns.emplace_back(rows.size(), kernels.zero);
   for (const std::vector<Word>& rows : matrix) {
@@ -74,12 +79,12 @@ typename Kernels::Tile factor_matrix(Kernels& kernels, const Settings& settings)
 }
 
 future<Word> factor(const Settings& settings) {
-  const SpawnedKernels kernels;
+  SpawnedKernels kernels{};
   return spawn<word_of>(factor_matrix(kernels, settings));
 }
 
 Evaluation evaluate(const Settings& settings) {
-  EvaluatedKernels kernels;
+  EvaluatedKernels kernels{};
   const Word answer = factor_matrix(kernels, settings).word;
   return {answer, kernels.found.work_us, kernels.found.chain_us};
 }

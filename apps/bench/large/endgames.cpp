@@ -27,7 +27,7 @@ struct Position {
 };
 
 Position opening(const Settings& settings) {
-  return {hash_of(settings.seed, 0), 0, rounded(share_of_work(settings, position_us))};
+  return {hash_of(settings.seed, 0), 0, rounded(share_of_work(settings, search_passes * position_us))};
 }
 
 Word back_up(Word entry, const std::vector<Word>& scores) { return entry + digest(scores); }
@@ -58,14 +58,14 @@ Word evaluate_from(Evaluation& found, const Tables& tables, const Position& posi
   return back_up(entry, scores);
 }
 
-Evaluation evaluate(const Settings& settings) {
-  Evaluation found;
-  found.answer = evaluate_from(found, Tables::of(settings, table_count), opening(settings), 0);
-  return found;
+Word evaluate(Evaluation& found, const Settings& settings) {
+  return evaluate_from(found, Tables::of(settings, table_count), opening(settings), found.chain_us);
 }
 
 }  // namespace
 
-future<Timing> start(const Settings& settings) { return spawn<timed<solve, evaluate>>(settings); }
+future<Timing> start(const Settings& settings) {
+  return spawn<timed<run_passes<solve>, evaluate_passes<evaluate>>>(settings);
+}
 
 }  // namespace bench::endgames

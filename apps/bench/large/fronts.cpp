@@ -6,6 +6,8 @@
 namespace bench::fronts {
 namespace {
 
+constexpr double kernel_us = 250;
+
 struct Part {
   Word name;
   double area;  // in squares of a tile's side
@@ -29,7 +31,7 @@ struct Part {
 };
 
 Part mesh_of(const Settings& settings) {
-  return {settings.seed, size_for(settings, 2, [&](double area) {
+  return {settings.seed, size_for(share_of_work(settings, kernel_us), 2, [&](double area) {
             return Part{settings.seed, area}.kernels();
           })};
 }
@@ -41,8 +43,8 @@ Tiles factor_front(Kernels& kernels, const Part& part, const Tiles& first, const
   Tiles front(triangle(side), kernels.zero);
   for (Word at = 0; at < std::max(first.size(), second.size()); ++at) {
     front[at] =
-        kernels({hash_of(part.name, at), 0}, kernels.zero, at < first.size() ? first[at] : kernels.zero,
-                at < second.size() ? second[at] : kernels.zero);
+        kernels({hash_of(part.name, at), 0, kernel_us}, kernels.zero,
+                at < first.size() ? first[at] : kernels.zero, at < second.size() ? second[at] : kernels.zero);
   }
   for (Word pivot = 0; pivot < part.pivots(); ++pivot) {
     const auto index = [&](Word row, Word column) { return triangle(pivot + row) + pivot + column; };
@@ -61,7 +63,7 @@ Tiles factor_front(Kernels& kernels, const Part& part, const Tiles& first, const
 using Border = std::vector<future<Payload>>;
 
 Border join_parts(Part part, const Border& first, const Border& second) {
-  const SpawnedKernels kernels;
+  const SpawnedKernels kernels{kernel_us};
   return factor_front(kernels, part, first, second);
 }
 
@@ -88,7 +90,7 @@ std::vector<Stamped> evaluate_part(EvaluatedKernels& kernels, const Part& part) 
 }
 
 Evaluation evaluate(const Settings& settings) {
-  EvaluatedKernels kernels;
+  EvaluatedKernels kernels{kernel_us};
   Word answer = 0;
   for (const Stamped& tile : evaluate_part(kernels, mesh_of(settings))) answer = mix(answer, tile.word, 0);
   return {answer, kernels.found.work_us, kernels.found.chain_us};

@@ -24,7 +24,7 @@ struct Match {
 };
 
 Match empty_match(const Settings& settings) {
-  return {settings.seed, rounded(share_of_work(settings, probes * probe_us))};
+  return {settings.seed, rounded(share_of_work(settings, search_passes * probes * probe_us))};
 }
 
 Word table_for(const Tables& tables, Word key) {
@@ -69,14 +69,14 @@ Word evaluate_from(Evaluation& found, const Tables& tables, const Match& match, 
   return total;
 }
 
-Evaluation evaluate(const Settings& settings) {
-  Evaluation found;
-  found.answer = evaluate_from(found, Tables::of(settings, table_count), empty_match(settings), 0);
-  return found;
+Word evaluate(Evaluation& found, const Settings& settings) {
+  return evaluate_from(found, Tables::of(settings, table_count), empty_match(settings), found.chain_us);
 }
 
 }  // namespace
 
-future<Timing> start(const Settings& settings) { return spawn<timed<join, evaluate>>(settings); }
+future<Timing> start(const Settings& settings) {
+  return spawn<timed<run_passes<join>, evaluate_passes<evaluate>>>(settings);
+}
 
 }  // namespace bench::joins

@@ -5,15 +5,14 @@
 
 namespace bench {
 
-inline constexpr double kernel_us = 1000;
-
 // It stands for a factorisation, a solve or an update of a tile, from its old value and two others.
 struct Kernel {
   Word tile;
   Word pivot;
+  double mean_us;
 
-  [[nodiscard]] double us() const { return kernel_us * heavy<3>(tile) * heavy<4>(hash_of(tile, pivot)); }
-  [[nodiscard]] Word tile_words() const { return rounded(1024 * heavy<3>(tile)); }
+  [[nodiscard]] double us() const { return mean_us * heavy<3>(tile) * heavy<4>(hash_of(tile, pivot)); }
+  [[nodiscard]] Word tile_words() const { return rounded(mean_us * heavy<3>(tile)); }
   [[nodiscard]] Word result(Word old, Word left, Word right) const { return mix(old + tile, left, right); }
 };
 
@@ -26,6 +25,7 @@ inline Payload run_kernel(Kernel kernel, const Payload& old, const Payload& left
 struct SpawnedKernels {
   using Tile = future<Payload>;
 
+  double mean_us;
   Tile zero = troth::ready(Payload{0});
 
   Tile operator()(Kernel kernel, const Tile& old, const Tile& left, const Tile& right) const {
@@ -36,8 +36,9 @@ struct SpawnedKernels {
 struct EvaluatedKernels {
   using Tile = Stamped;
 
-  Tile zero;
-  Evaluation found;
+  double mean_us;
+  Tile zero{};
+  Evaluation found{};
 
   Tile operator()(Kernel kernel, const Tile& old, const Tile& left, const Tile& right) {
     return {kernel.result(old.word, left.word, right.word),
@@ -49,7 +50,8 @@ struct EvaluatedKernels {
 // `size` rows that the pivot's column has, of which the pivot's own is the first.
 void eliminate(auto& kernels, Word size, const auto& tile, const auto& name) {
   const auto apply = [&](Word row, Word column, const auto& left, const auto& right) {
-    tile(row, column) = kernels({name(row, column), name(0, 0)}, tile(row, column), left, right);
+    tile(row, column) =
+        kernels({name(row, column), name(0, 0), kernels.mean_us}, tile(row, column), left, right);
   };
   apply(0, 0, kernels.zero, kernels.zero);
   for (Word row = 1; row < size; ++row) apply(row, 0, tile(0, 0), kernels.zero);
@@ -60,9 +62,9 @@ void eliminate(auto& kernels, Word size, const auto& tile, const auto& name) {
 
 inline Word triangle(Word side) { return side * (side + 1) / 2; }
 
-// Grows a size by 2% at a time, and returns the first that has at least the work.
-double size_for(const Settings& settings, double size, const auto& kernels_at) {
-  while (static_cast<double>(kernels_at(size)) < share_of_work(settings, kernel_us)) size *= 1.02;
+// Grows a size by 2% at a time, and returns the first that has enough kernels.
+double size_for(double kernels, double size, const auto& kernels_at) {
+  while (static_cast<double>(kernels_at(size)) < kernels) size *= 1.02;
   return size;
 }
 

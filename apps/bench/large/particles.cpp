@@ -33,12 +33,12 @@ Filter filter_of(const Settings& settings) {
 
 Word moved(Word ancestor, Word particle, Word evidence) { return hash_of(ancestor, particle, evidence); }
 double us_to_move(Word state) { return move_us * heavy<6>(state); }
-double us_to_weigh(Word state) { return weigh_us * heavy<6>(state >> 8); }
+double us_to_weigh(Word state) { return weigh_us * heavy<6>(std::rotr(state, 8)); }
 
 Payload move_on(const Payload& ancestor, Word particle, Word evidence) {
   const Word state = moved(word_of(ancestor), particle, evidence);
   burn(us_to_move(state));
-  Payload path(rounded(1024 * heavy<5>(state >> 16)), state);
+  Payload path(rounded(1024 * heavy<5>(std::rotr(state, 16))), state);
   return path;
 }
 

@@ -38,7 +38,7 @@ using Plane = std::vector<future<Payload>>;
 Payload cross(Sweep sweep, Word plane, Word cell, const Payload& behind, const Payload& north,
               const Payload& west) {
   burn(sweep.us(plane, cell));
-  Payload flux(rounded(128 * heavy<6>(sweep.material(plane, cell) >> 8)),
+  Payload flux(rounded(128 * heavy<6>(std::rotr(sweep.material(plane, cell), 8))),
                mix(word_of(behind), word_of(north), word_of(west)));
   return flux;
 }

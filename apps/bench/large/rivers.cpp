@@ -17,7 +17,7 @@ struct Channel {
   [[nodiscard]] double us(Word left) const {
     return parcel_us * heavy<2>(traits()) * heavy<7>(hash_of(traits(), left));
   }
-  [[nodiscard]] Word parcel_words() const { return rounded(24 * heavy<6>(traits() >> 8)); }
+  [[nodiscard]] Word parcel_words() const { return rounded(24 * heavy<6>(std::rotr(traits(), 8))); }
 
   // One stream comes from straight above, and this is the other.
   [[nodiscard]] Word tributary(Word width) const {

@@ -7,6 +7,9 @@ namespace bench {
 
 using Table = std::vector<Word>;
 
+// A search has this many passes. Each makes new tables, from a seed that is the last one's answer.
+inline constexpr int search_passes = 3;
+
 // The tables grow with the work, to about 0.7 GB for 2,000 seconds.
 struct Tables {
   Word seed;
@@ -36,6 +39,21 @@ inline std::vector<future<Table>> load_tables(const Tables& tables) {
   std::vector<future<Table>> loaded(tables.count);
   for (Word number = 0; number < tables.count; ++number) loaded[number] = spawn<load_table>(tables, number);
   return loaded;
+}
+
+template <auto Pass>
+troth::task<Word> run_passes(Settings settings) {
+  for (int pass = 0; pass < search_passes; ++pass) settings.seed = co_await spawn<Pass>(settings);
+  co_return settings.seed;
+}
+
+template <Word (*Pass)(Evaluation&, const Settings&)>
+Evaluation evaluate_passes(const Settings& settings) {
+  Evaluation found;
+  Settings current = settings;
+  for (int pass = 0; pass < search_passes; ++pass) current.seed = Pass(found, current);
+  found.answer = current.seed;
+  return found;
 }
 
 // Divides `nodes` among two or more children, one of which has most of them.

@@ -9,6 +9,7 @@ namespace {
 constexpr Word district_cells = 8;
 constexpr Word steps_for_each_cell = 8;  // for which a stretch stays split or whole
 constexpr double step_us = 120;
+constexpr double survey_us = 2000;               // with which each district starts
 constexpr double stretches_in_a_district = 2.6;  // on average
 
 struct Road {
@@ -73,6 +74,7 @@ void move_cars(std::vector<Word>& cells, Word left, Word right) {
 
 troth::task<Stretch> drive(Road road, Stretch own, Word step, Word end, Outlet to_left, Outlet to_right) {
   const Word size = own.cells.size();
+  if (size == district_cells) burn(survey_us);
   while (step < end) {
     if (road.is_split(own.first, size, step)) {
       const Word until = std::min(end, step + size * steps_for_each_cell);
@@ -141,7 +143,8 @@ Evaluation evaluate(const Settings& settings) {
   Evaluation found;
   std::vector<Word> cells(count);
   for (Word cell = 0; cell < count; ++cell) cells[cell] = hash_of(road.seed, cell / district_cells);
-  std::vector<double> ends_us(count);
+  std::vector<double> ends_us(count, survey_us);
+  for (Word district = 0; district < road.districts; ++district) found.run(0, survey_us);
   for (Word step = 0; step < road.steps; ++step) {
     move_cars(cells, cells.back(), cells.front());
     const std::vector<double> last_us = ends_us;

@@ -8,7 +8,7 @@ namespace {
 
 constexpr double node_us = 2;
 constexpr Word sets = 16;
-constexpr double tasks_for_each_key = 14;  // about
+constexpr double tasks_for_each_key = 11;  // about
 constexpr double most_keys = 500'000;      // in a round
 
 // A key, and above it the rank by which a treap is a heap. No node is 0.
