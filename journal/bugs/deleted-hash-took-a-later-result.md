@@ -7,4 +7,6 @@
 - **Test.** `RemadeTest` in tests/cluster/account/test_deletions.py.
 - **Weighed.** The folders' note that a result was made again is lost when a backup is copied over them. A result that always named its attempt would leave its twin set aside after every restore.
 - **Cost.** One read of that note at each job's end, and one more copy of such a result. A job that read the deleted result no longer [takes up](result-of-another-source.md) its own earlier one.
-- **Left.** The hash stays if the deletion reaches that keeper only after it has packed the result. The backup must then be taken before the job is done, which is usually within a second.
+- **Later.** The hash stayed if the deletion reached that keeper only after it had packed the result, or if the keeper's note was damaged. A test then lost the result in the same way.
+  So no job is done with a hash that its catalog has as deleted. The attempt stops, every machine hears of the deletions again, and the next attempt packs another. That costs the work since the last checkpoint.
+  The test is `test_nor_does_one_that_reaches_the_keepers_only_after_they_have_packed_it`.

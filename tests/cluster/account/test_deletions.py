@@ -101,6 +101,23 @@ class RemadeTest(PastCase):
             self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
             self.troth("up")
 
+    def test_nor_does_one_that_reaches_the_keepers_only_after_they_have_packed_it(self) -> None:
+        _, name = self.set_result_aside()
+        self.troth("delete", name)
+        eventually("it has gone", lambda: self.await_entry()["state"] == "unlisted")
+        shutil.rmtree(self.scratch / "backup")
+        self.back_up("m0", "m1", "m2")
+        self.troth("up")
+        self.await_a_release()
+        for note in self.dir.glob("machines/*/deleted"):
+            note.unlink()  # as if they had yet to hear
+        self.troth("resume", "a")
+        self.converse(b"monday", b"")
+        name = f"a@{self.wait('a')['result_blob']['hash']}"
+        self.copy_backup_over()
+        self.await_a_release()
+        self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")
+
 
 class WaitingCase(PastCase):
     def wait_for_room(self) -> str:

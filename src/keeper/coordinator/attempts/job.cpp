@@ -255,6 +255,13 @@ Delivery& Job::delivery() {
 
 // Requires: the result is secure.
 void Job::end_with_result(Json figures) {
+  // A catalog that went back to this moment would erase it. Its keeper packs another once it has heard.
+  if (leadership_.rejects_result(record_.result.hash)) {
+    if (current_) return stop("its result has the bytes of one that was deleted");
+    if (found_) return end("failed", "its program or an input is gone, and its earlier result was deleted");
+    resumes_finishing_ = false;
+    return result_.reset();
+  }
   if (!record_.submission.out.empty()) {
     const std::uint64_t files = figures.value("result_files", std::uint64_t{0}) + count_letters(true);
     figures["out"] = delivery().advance(*result_, files);

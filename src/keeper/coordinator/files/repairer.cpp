@@ -22,6 +22,12 @@ Repairer::Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& de
       inventory_(inventory),
       lifetime_(leadership.machine.loop) {
   leadership_.was_confirmed = [this](const std::string& hash) { return confirmed_.contains(hash); };
+  leadership_.rejects_result = [this](const std::string& hash) {
+    if (std::ranges::count(deleted_.old_results, hash) == 0) return false;
+    for (auto& [machine, told] : told_) told.deletions = 0;
+    release_files();
+    return true;
+  };
 }
 
 void Repairer::advance() {
