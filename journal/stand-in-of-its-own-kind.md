@@ -23,6 +23,9 @@ The lease, the copy of 64 KiB and the replaced `pread`, `mmap`, `ftell` and `fge
 The earlier notes rejected both halves, and that was the wrong guess. They weighed each as a stand-in for *every* input: a pipe fails `mmap` with no mark, but so does the real pipe.
 And they ranked a byte that a doomed job sees above a size that a finished job believes.
 
+What depends on when a pipe's writer runs is no fact of the input, and no deterministic task can use it: the stand-in is always ready, and `FIONREAD` gives 1.
+Nor is it a terminal or a socket.
+
 ## What failed
 
 The first hollow file was one hole. `cp /dev/stdin copy` asks with `SEEK_DATA` where there is anything to read, found nothing, and made a file of zeros with no mark.

@@ -53,6 +53,7 @@
 //                of which `restored_tasks` had been run before the checkpoint that this attempt began from.
 //                For a result in segments it also has `spread`: {segments: [{hash, bytes, machine}], table:
 //                {path, blob}, extents: [a count for each file]}. The table has the Extents of extent.hpp.
+//   returned     {}                   from domain 0, as the reply to `return`: main() goes on
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
 //   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin.
@@ -62,6 +63,9 @@
 //   go_on        {}       the pause is over
 //   salvage      {epoch}  the attempt is over, and the next starts from that checkpoint. A domain that has
 //                         had no dealings with others since then may write a newer part to replace its own.
+//   return       {}       to domain 0 of a job, after its `done`: end the other nodes, and return from
+//                         troth::run. The result counts only if the process then exits with 0. Every other
+//                         domain is killed, and so is a group's.
 //   ask          {id, what}  the keeper passes it only to `what.domain`, if that is given
 //
 // What is asked, and the answer:
@@ -103,6 +107,10 @@ inline constexpr const char* standard_input = "/dev/stdin/";
 inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS",
                                                    "MKL_NUM_THREADS", "BLIS_NUM_THREADS"};
 
+inline constexpr const char* second_run_error =
+    "troth::run was called a second time, and a job can have only one call; put the loop in the root task, "
+    "or "
+    "run a job for each step";
 inline constexpr const char* advice_on_killed_child =
     "if the program means that, use `timeout` without `-s KILL`, or end the command with `|| exit 1`";
 

@@ -66,6 +66,9 @@ class Domain:
                 sys.exit(0)
             *lines, self.unread = (self.unread + data).split(b"\n")
             for message in map(json.loads, lines):
+                if message["type"] == "return":
+                    self.send("returned")
+                    sys.exit(0)
                 if message["type"] != "ask":
                     self.settled = message["epoch"]
                 elif self.machine != self.options.mute_machine:

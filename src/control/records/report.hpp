@@ -99,12 +99,13 @@ struct Share {
   std::vector<std::pair<Blob, std::string>> segments;  // of that, with the machines that wrote them
   Json figures;                                        // from `done`
   bool audited = false;                                // after Signal::failing
+  bool is_in_main = false;  // after Signal::finishing: the root's process runs what follows troth::run
   bool measured = false;
   Usage usage;
 };
 TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
            identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
-           segments, has_group)
+           segments, has_group, is_in_main)
 
 struct Report {
   Member member;

@@ -278,24 +278,59 @@ void Attempt::tell_root(const Json& message) const {
   if (!domains_.empty() && domains_.front().process) domains_.front().process->send(message);
 }
 
-// The kernel reads a program's pages from the disk as it runs, so the program is checked again at the end.
 void Attempt::finish() {
   sampler_.finish(lifetime_.bind([this](const Usage& usage) {
     share_.usage = usage;
     share_.pids.clear();
+    // Only the root's machine has a result, and only in a job's own attempt.
+    const bool has_root = !share_.result.hash.empty();
+    if (has_root) let_main_go_on();
     for (Domain& domain : domains_) domain.process.reset();
-    audit(Occasion::result, [this] {
-      share_.measured = true;
-      events_.on_share();
-    });
+    if (!has_root) conclude({});
   }));
+}
+
+void Attempt::let_main_go_on() {
+  Domain& root = domains_.front();
+  if (root.exited) return conclude({Trouble::exited, "the program ended before troth::run had returned"});
+  share_.pids = {root.pids.front()};
+  share_.is_in_main = true;
+  const auto on_end = [this](const Verdict& verdict) {
+    share_.pids.clear();
+    share_.is_in_main = false;
+    const Verdict of_input = prepared_->input.verdict();
+    conclude(of_input.trouble != Trouble::none ? of_input : unless_disk_is_full(verdict));
+  };
+  root_exit_.emplace(machine_.loop, machine_.groups, std::move(root.process), root.pids,
+                     RootExit::Events{[this] { return prepared_->output->last_line(0); }, on_end});
+  events_.on_share();
+}
+
+// The kernel reads a program's pages from the disk as it runs, so the program is checked again at the end.
+void Attempt::conclude(const Verdict& of_exit) {
+  audit(Occasion::result, [this, of_exit] {
+    report(of_exit);
+    share_.measured = true;
+    events_.on_share();
+  });
+}
+
+Verdict Attempt::unless_disk_is_full(Verdict verdict) const {
+  std::error_code ignored;
+  if (verdict.trouble == Trouble::none || fs::space(machine_.dir(), ignored).available >= full_disk_bytes)
+    return verdict;
+  return {Trouble::unfit, "the disk is full, and " + verdict.text};
 }
 
 void Attempt::on_message(Domain& domain, const Json& message) {
   domain.quiet_ticks = 0;
   if (domain.is_refused) return;
   const std::string type = message.at("type");
-  if (salvage_) {
+  if (root_exit_ && type == "child_killed") {
+    root_exit_->end(verdict_on_child(message, machine_.groups.has_notice()));
+  } else if (root_exit_) {
+    root_exit_->on_message(message);
+  } else if (salvage_) {
     if (type == "salvaged") on_salvaged(domain, message);
   } else if (Verdict verdict = prepared_->input.verdict(); verdict.trouble != Trouble::none) {
     complain(std::move(verdict));
@@ -491,19 +526,17 @@ void Attempt::on_done(const Json& message) {
 
 void Attempt::on_exit(Domain& domain, int status) {
   domain.exited = true;
+  if (root_exit_) return root_exit_->on_exit(status);
   if (salvage_) return on_salvaged(domain, {{"files", Json::array()}});
   if (Verdict verdict = prepared_->input.verdict(); verdict.trouble != Trouble::none)
     return complain(std::move(verdict));
   const std::string output = prepared_->output->last_line(domain.slot.first_node);
   const std::string ending = describe_exit(status) + (output.empty() ? "" : "; its last output: " + output);
   const bool killed = WIFSIGNALED(status) && (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
-  std::error_code ignored;
-  if (fs::space(machine_.dir(), ignored).available < full_disk_bytes) {
-    complain(
-        {Trouble::unfit, fmt::format("the disk is full, and node {} {}", domain.slot.first_node, ending)});
-  } else if (domain.started || killed) {
-    complain({Trouble::exited, fmt::format("node {} {}", domain.slot.first_node, ending),
-              killed ? signalled : ""});
+  const Verdict death = unless_disk_is_full(
+      {Trouble::exited, fmt::format("node {} {}", domain.slot.first_node, ending), killed ? signalled : ""});
+  if (death.trouble == Trouble::unfit || domain.started || killed) {
+    complain(death);
   } else {
     const std::string& program = order_.submission.command.front();
     const std::string advice = advice_on_variables(prepared_->environment, own_environment());

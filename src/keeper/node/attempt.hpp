@@ -8,6 +8,7 @@
 #include "keeper/node/attempt_mail.hpp"
 #include "keeper/node/checkpoint_copier.hpp"
 #include "keeper/node/launcher.hpp"
+#include "keeper/node/root_exit.hpp"
 #include "keeper/node/sampler.hpp"
 #include "keeper/node/shared_input_watch.hpp"
 
@@ -106,6 +107,9 @@ class Attempt {
   void on_exit(Domain& domain, int status);
   void close_question(std::uint64_t id);
   void finish();
+  void let_main_go_on();
+  void conclude(const Verdict& of_exit);
+  [[nodiscard]] Verdict unless_disk_is_full(Verdict verdict) const;
   void report(Verdict verdict);
   // Checks the files again. Unless it is for a checkpoint, the logs are complete by `then` too.
   void audit(Occasion occasion, const Action& then);
@@ -147,6 +151,7 @@ class Attempt {
   std::map<std::int64_t, std::size_t> copied_;
   Instant committed_at_;
   std::optional<Salvage> salvage_;
+  std::optional<RootExit> root_exit_;  // which then has the only process
   bool copying_ = false;
   bool probing_ = false;
   unsigned ticks_in_main_ = 0;  // before any domain of the attempt had started

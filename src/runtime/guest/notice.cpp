@@ -10,6 +10,7 @@
 #include "base/linux.hpp"
 #include "runtime/guest/imports.hpp"
 #include "runtime/inspect/crash.hpp"
+#include "runtime/task/process_domain.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -63,8 +64,9 @@ void on_notice(int number, siginfo_t* info, void* context) {
     if (!is_from_job) die_of_notice();
   } else {
     has_notice.store(true);
-    const bool may_have_interrupted_task = thread_id() != getpid();
-    if (is_from_job || may_have_interrupted_task || has_link.load() || has_had_child()) die_of_notice();
+    // The first thread is Troth's until troth::run returns.
+    const bool may_have_interrupted_program = thread_id() != getpid() || ProcessDomain::get() == nullptr;
+    if (is_from_job || may_have_interrupted_program || has_link.load() || has_had_child()) die_of_notice();
   }
   errno = saved;
 }

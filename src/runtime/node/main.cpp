@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -256,8 +257,25 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   for (std::uint32_t node = 0; node < (forks ? 1 : shape.nodes); ++node) threads.start_workers(node);
   threads.serve();
   threads.join_workers();
+  host.await_own_threads();
   if (libraries != nullptr) libraries->dismiss_nodes();
   for (const pid_t node : std::span(nodes).subspan(1)) waitpid(node, nullptr, 0);
+}
+
+std::atomic<bool> has_run{false};
+int keeper_fd = -1;
+
+void tell_keeper(const nlohmann::json& message) {
+  const std::string line = message.dump() + '\n';
+  if (keeper_fd >= 0) TEMP_FAILURE_RETRY(send(keeper_fd, line.data(), line.size(), MSG_NOSIGNAL));
+}
+
+// It does not return, since a loop may ignore what troth::run gives.
+[[noreturn]] void refuse_second_run() {
+  (void)std::fflush(nullptr);
+  complain(launch::second_run_error);
+  tell_keeper({{"type", "failed"}, {"error", launch::second_run_error}});
+  std::exit(1);  // NOLINT(concurrency-mt-unsafe)
 }
 
 // Everything else is compiled for x86-64-v3, the program's own constructors included.
@@ -282,12 +300,15 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
 }  // namespace troth::runtime
 
 int troth::detail::run_job(int argc, char** argv, Entry entry) {
+  if (runtime::has_run.exchange(true)) runtime::refuse_second_run();
+  const bool has_keeper = std::getenv(launch::launch_variable) != nullptr;  // NOLINT(concurrency-mt-unsafe)
   runtime::FloatMode::of_job = runtime::FloatMode::of_thread().without_flags();
   const runtime::WithoutTraps without_traps;
   runtime::close_task_kinds();
   try {
     reserve_standard_streams();
     launch::Launch launch = runtime::read_launch();
+    runtime::keeper_fd = launch.control_fd;
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
     // It notes which file the standard input is, so it comes before that is taken.
@@ -295,9 +316,14 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
     runtime::take_standard_input(launch);
     runtime::run_domain(launch, attempt, processes);
     runtime::give_back_standard_input();
+    runtime::tell_keeper({{"type", "returned"}});
     return 0;
   } catch (const std::exception& problem) {
     runtime::complain(problem.what());
+    if (has_keeper) {  // what follows troth::run is for the root's process alone, once it has a result
+      (void)std::fflush(nullptr);
+      std::_Exit(1);
+    }
     return 1;
   }
 }

@@ -85,10 +85,14 @@ ProcessHost::ProcessHost(const launch::Launch& launch, Domain& domain, LibraryCe
                    }) {}
 
 ProcessHost::~ProcessHost() {
+  await_own_threads();
+  if (ending_ >= 0) close(ending_);
+}
+
+void ProcessHost::await_own_threads() {
   background_.wait();
   store_work_.wait();
   if (listener_.joinable()) listener_.join();
-  if (ending_ >= 0) close(ending_);
 }
 
 // Tasks may still be running, so nothing is unwound.
@@ -154,6 +158,7 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {
       unread.append(chunk.data(), std::max<ssize_t>(size, 0));
       for (std::size_t end = 0; (end = unread.find('\n')) != std::string::npos; unread.erase(0, end + 1)) {
         obey(nlohmann::json::parse(unread.substr(0, end)));
+        if (ended_.load()) return;
       }
     }
     if (const Instant now = domain_.clock.now(); now >= next_progress) {
@@ -174,6 +179,9 @@ void ProcessHost::obey(const nlohmann::json& order) {
     Epoch epoch = 0;
     threads_->with_housekeeper([&](Housekeeper& housekeeper) { epoch = housekeeper.pause(type == "pause"); });
     if (type == "pause" && domain_.index == 0) tell({{"type", "paused"}, {"epoch", epoch}});
+  } else if (type == "return") {
+    ended_.store(true);
+    threads_->stop();
   } else if (type == "notice") {
     libraries_->take(true);
   } else if (type == "salvage") {

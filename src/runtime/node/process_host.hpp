@@ -30,6 +30,8 @@ class ProcessHost final : public Host {
 
   // Starts the thread that talks to the keeper, and that ends the process if one of the other nodes dies.
   void watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity);
+  // Once the job has ended. They use the housekeeper, so this comes before that is destroyed.
+  void await_own_threads();
 
   void expect_result(std::uint64_t bytes) override;
   void begin_result(const report& result) override;

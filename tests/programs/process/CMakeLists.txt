@@ -52,9 +52,9 @@ troth_cluster_test(process_test -m unittest -v test_process)
 troth_cluster_test(direct_input_test -m unittest -v test_input.DirectTest)
 troth_cluster_test(submitted_input_test -m unittest -v test_input.SubmittedTest)
 
-add_executable(second_run second_run.cpp)
-add_test(NAME second_run COMMAND sh -c "echo | $0 && $0 </dev/null" $<TARGET_FILE:second_run>)
-set_tests_properties(second_run PROPERTIES TIMEOUT 90)
+add_executable(after_run after_run.cpp)
+troth_cluster_test(after_run_test -m unittest -v test_after_run.ExitTest)
+troth_cluster_test(slow_main_test -m unittest -v test_after_run.SlowMainTest)
 
 add_executable(exit_hook exit_hook.cpp)
 add_test(NAME exit_hook COMMAND exit_hook)

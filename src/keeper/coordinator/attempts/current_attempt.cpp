@@ -110,7 +110,7 @@ RestartPolicy::Facts CurrentAttempt::facts(std::vector<Finding> findings, const 
           .working = working(),
           .findings = std::move(findings),
           .lost = lost,
-          .unaudited = run_.first_without(&Share::audited, order().working),
+          .unaudited = is_audited_but_for_root() ? "" : run_.first_without(&Share::audited, order().working),
           .has_suspect = !roster.suspect_among(order().machines).empty(),
           .some_started = run_.count_with(&Share::started) > 0,
           .all_started = !identity_.empty(),
@@ -185,8 +185,10 @@ std::size_t CurrentAttempt::least_worth_growing_to(double seconds_between_losses
 }
 
 bool CurrentAttempt::gives_way(const std::optional<Demand>& asked, bool is_crew_vacating) {
-  const FinalCut::Facts facts{
-      .now = now(), .has_worked = running_since_ && !on_trial_, .saves = order().submission.checkpoints};
+  // What follows troth::run cannot be saved, and gets the whole deadline.
+  const FinalCut::Facts facts{.now = now(),
+                              .has_worked = signal_.finishing || (running_since_ && !on_trial_),
+                              .saves = order().submission.checkpoints && !signal_.finishing};
   const bool was_paused = signal_.paused;
   if (follow(cuts_.give_way(asked, facts, signal_), asked)) return true;
   if (signal_.paused != was_paused) publish_signal();
@@ -213,25 +215,38 @@ void CurrentAttempt::begin_finishing() {
   publish_signal();
 }
 
+bool CurrentAttempt::is_audited_but_for_root() const {
+  return signal_.finishing && audited_.size() + 1 == order().working &&
+         !audited_.contains(order().machines.front());
+}
+
+bool CurrentAttempt::is_in_main() const { return has_result() && run_.share_of(0)->is_in_main; }
+
 std::optional<Finding> CurrentAttempt::collect_audits(std::string& waiting) {
+  std::optional<Finding> of_exit;  // it stands only if no other machine has a worse one
   for (std::size_t position = 0; position < order().working; ++position) {
     const std::string& name = order().machines[position];
     if (audited_.contains(name)) continue;
     const Share* const share = run_.share_of(position);
     if (share == nullptr) {
-      stop(name + " was lost before it had checked its copy of the program");
-      break;
+      stop(name + (position == 0 ? " was lost before the program had exited"
+                                 : " was lost before it had checked its copy of the program"));
+      return std::nullopt;
     }
-    if (share->verdict.trouble == Trouble::damaged || share->verdict.trouble == Trouble::failed ||
-        share->verdict.trouble == Trouble::unfit)
+    const Trouble trouble = share->verdict.trouble;
+    if (position == 0 && share->measured && trouble != Trouble::none && trouble != Trouble::unreachable) {
+      of_exit = {name, share->verdict};
+    } else if (position != 0 &&
+               (trouble == Trouble::damaged || trouble == Trouble::failed || trouble == Trouble::unfit)) {
       return Finding{name, share->verdict};
-    if (share->measured) {
+    } else if (share->measured) {
       audited_.insert(name);
     } else {
-      waiting = name + " is checking its copy of the program";
+      waiting = share->is_in_main ? "the program is running what follows troth::run, on " + name
+                                  : name + " is checking its copy of the program";
     }
   }
-  return std::nullopt;
+  return is_audited_but_for_root() ? of_exit : std::nullopt;
 }
 
 void CurrentAttempt::stop(std::string reason, Ending::Kind kind) {

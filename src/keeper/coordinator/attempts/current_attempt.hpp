@@ -93,7 +93,9 @@ class CurrentAttempt {
   [[nodiscard]] bool has_result() const;
   void begin_finishing();
   [[nodiscard]] const Json& figures() const { return figures_; }
-  // Returns what a machine has found wrong with its files, if anything.
+  // Its root runs what follows troth::run, which may take any time.
+  [[nodiscard]] bool is_in_main() const;
+  // Returns what a machine has found wrong with its files or with the program's exit, if anything.
   [[nodiscard]] std::optional<Finding> collect_audits(std::string& waiting);
   [[nodiscard]] bool is_audited() const { return audited_.size() == order().working; }
   // It only decides, so the attempt stays for its callers. The first decision stands.
@@ -101,6 +103,7 @@ class CurrentAttempt {
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
 
  private:
+  [[nodiscard]] bool is_audited_but_for_root() const;
   void examine_straggler(const std::string& machine, bool Share::*step);
   bool follow(Cuts::Outcome outcome, const std::optional<Demand>& asked);
 

@@ -363,6 +363,7 @@ bool Job::awaits_audits() {
 
 // A later coordinator takes up any result that is kept, so none is before the audits.
 void Job::finish() {
+  if (current_->is_in_main() && current_->gives_way(demand(), false)) return;
   if (awaits_audits()) return;
   if (record_.result_figures.is_null()) {
     record_.result_figures = final_figures();

@@ -66,8 +66,8 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
     // The trunk's come first, since the last are the first to be taken.
     if (const Names all = crew_.exists() && !bid.machines.empty() ? own_machines() : Names(); !all.empty())
       bid.machines = choose_machines(bid.machines, all, all.size());
-    bid.gives_way = bid.gives_way && !current_->signal().finishing;
-    if (bid.gives_way && !leave_of_all()) bid_for_growth(bid, fleet, usual);
+    bid.gives_way = bid.gives_way && (!current_->signal().finishing || current_->is_in_main());
+    if (bid.gives_way && !current_->signal().finishing && !leave_of_all()) bid_for_growth(bid, fleet, usual);
     return bid;
   }
   review_crew();
@@ -160,7 +160,8 @@ std::string Job::set_held(bool held) {
 }
 
 std::optional<Demand> Job::demand() const {
-  if (current_->signal().finishing || current_->has_result()) return std::nullopt;
+  if ((current_->signal().finishing || current_->has_result()) && !current_->is_in_main())
+    return std::nullopt;
   // Its groups go first, so that it has the results of those that end meanwhile.
   std::optional<Demand> departure = current_->demands().departure;
   if (departure && crew_.is_vacating()) departure->delay = departure->patience.value_or(0s) / 2;
