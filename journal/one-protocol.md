@@ -39,7 +39,9 @@ e7665cb was read, and not run.
 ## What stays, against the first plan
 
 `keeper/annex_notes` was to go, since it serves only a downgrade. But it is all that keeps 4e8ca06 from deleting a later result's segments after a backup
-has been copied *over* the folders, which brings back the old `keeper.json` and catalog. These were considered in its place, by reading those releases:
+has been copied *over* the folders, which brings back the old `keeper.json` and catalog.
+With its notes removed by hand before such a rollback, 2 of a 96 MiB result's 8 files were left, and it could not be read. With them all 8 were.
+These were considered in its place, by reading those releases:
 
 | Something that such a copy leaves, and that stops an old keeper | Why not |
 |---|---|
