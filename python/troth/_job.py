@@ -41,6 +41,7 @@ class Job(concurrent.futures.Future[Result]):
         # With its life, the name cannot come to mean a later job that has the same id.
         self._name = f"{self.id}@{report['life']}" if report.get("life") and "@" not in self.id else self.id
         self._link = link
+        self._mail = Mail(link, self._name)
         link.unsaved.add(self._name)
         self._line: str = report["state"]
         self._looks = itertools.count(1)
@@ -87,19 +88,19 @@ class Job(concurrent.futures.Future[Result]):
 
         It is durable when this returns. To send the same again does no harm, and other bytes are refused.
         """
-        self._mail().send(name, content)
+        self._mail.send(name, content)
 
     def get(self, name: str, timeout: float | None = None) -> "NDArray[Any]":
         """Waits for the job to emit a `.npy` file, and returns its array."""
-        return self._mail().find(name, timeout).array()
+        return self._mail.find(name, timeout, self._raise_unless_done).array()
 
     def read(self, name: str, timeout: float | None = None) -> bytes:
         """Waits for the job to emit a file, and returns its contents."""
-        return self._mail().find(name, timeout).read()
+        return self._mail.find(name, timeout, self._raise_unless_done).read()
 
     def emitted(self, timeout: float | None = None) -> Iterator[Emitted]:
         """Yields every file that the job emits, as it comes. If the job fails or is cancelled, it then raises."""
-        return self._mail().each(timeout)
+        return self._mail.each(timeout, self._raise_unless_done)
 
     def cancel(self) -> bool:
         """Ends the job, even if it is running. Returns False if its future has ended in another way."""
@@ -135,9 +136,6 @@ class Job(concurrent.futures.Future[Result]):
         self._link.call("find", job=self._name)
         return self._link.output_of("why", self.id)
 
-    def _mail(self) -> Mail:
-        return Mail(self._link, self._name, self._raise_unless_done)
-
     def _raise_unless_done(self) -> None:
         with contextlib.suppress(Undelivered):
             self.result()
@@ -150,7 +148,7 @@ class Job(concurrent.futures.Future[Result]):
         if self.done():
             return
         look: float = next(self._looks)
-        answer: dict[str, Any] = {"report": None, **self._link.call("look", job=self._name)}
+        answer: dict[str, Any] = {"report": None, **self._link.call("look", job=self._name, moment=self._mail.moment)}
         if answer["ended"]:
             look = float("inf")
         if look > self._newest_look:

@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from ._errors import Error
 from ._session import Link
 from ._submission import word, write_content
 
@@ -52,12 +51,12 @@ class Emitted:
 
 
 class Mail:
-    """One job's. `raise_ending` waits until the job is seen to have ended, and raises unless it is done."""
+    """One job's. It raises once the catalog has gone back to before `moment`, on which its files so far rest."""
 
-    def __init__(self, link: Link, job: str, raise_ending: Callable[[], object]) -> None:
+    def __init__(self, link: Link, job: str) -> None:
+        self.moment: dict[str, Any] | None = None
         self._link = link
         self._job = job
-        self._raise_ending = raise_ending
 
     def send(self, name: str, content: object) -> None:
         if isinstance(content, (str, os.PathLike)):
@@ -69,34 +68,21 @@ class Mail:
             content = stream.getvalue()
         self._link.call("send", content, job=self._job, name=name)
 
-    def find(self, name: str, timeout: float | None) -> Emitted:
+    def find(self, name: str, timeout: float | None, raise_ending: Callable[[], object]) -> Emitted:
+        """`raise_ending` waits until the job is seen to have ended, and raises unless it is done."""
         for letter in self._await(timeout, name=name):
             return Emitted(self._link, self._job, letter)
-        self._raise_ending()
+        raise_ending()
         raise KeyError(f"job {self._job.partition('@')[0]} is done, and has emitted no file {name}")
 
-    def each(self, timeout: float | None) -> Iterator[Emitted]:
-        """A restored catalog may list the files in another order, so they are listed again at the job's end."""
-        given: dict[str, str] = {}
-        for _ in range(2):
-            unlisted = set(given)
-            for letter in self._list(timeout):
-                name, digest = letter["name"], letter["blob"]["hash"]
-                if name not in given:
-                    given[name] = digest
-                    yield Emitted(self._link, self._job, letter)
-                elif given[name] != digest:
-                    raise Error(f"the catalog has gone back, and the job's file {name} now has other bytes")
-                unlisted.discard(name)
-        self._raise_ending()
-        if unlisted:
-            raise Error(f"the catalog has gone back, and no longer has the job's file {min(unlisted)}")
-
-    def _list(self, timeout: float | None) -> Iterator[dict[str, Any]]:
-        seen = 0
-        while letters := self._await(timeout, after=seen):
-            seen += len(letters)
-            yield from letters
+    def each(self, timeout: float | None, raise_ending: Callable[[], object]) -> Iterator[Emitted]:
+        hashes: dict[str, str] = {}
+        while letters := self._await(timeout, after=len(hashes)):
+            for letter in letters:
+                hashes[letter["name"]] = letter["blob"]["hash"]
+                yield Emitted(self._link, self._job, letter)
+        raise_ending()
+        self._link.call("check", job=self._job, hashes=hashes)
 
     def _await(self, timeout: float | None, **which: object) -> list[dict[str, Any]]:
         """Returns none only if the job has ended."""
@@ -105,7 +91,10 @@ class Mail:
             is_late = time.monotonic() >= deadline
             left = deadline - time.monotonic()
             seconds = max(left, 0) + LATENESS_SECONDS if left < LONGEST_CALL_SECONDS else None
-            answer = self._link.call("emitted", seconds=seconds, job=self._job, which={**which, "at_once": is_late})
+            which.update(at_once=is_late, moment=self.moment)
+            answer = self._link.call("emitted", seconds=seconds, job=self._job, which=which)
+            if self.moment is None or answer["letters"]:
+                self.moment = answer["moment"]
             if answer["letters"] or answer["ended"]:
                 return list(answer["letters"])
             if time.monotonic() >= deadline:

@@ -65,6 +65,7 @@ struct Fetched {
   Copy copy;
   Inventory source;
   std::vector<std::string> other_losses;  // as for Handover::approve
+  std::optional<Lapse> lapse;
 };
 
 // Takes from `other` the very writes that are damaged in `copy`, whether in their keys or in their values.
@@ -248,6 +249,14 @@ std::string describe_lost_writes(const std::string& source, const std::vector<st
   return text;
 }
 
+// Whether every quorum of `old` had a member that is among `sealed`, and has kept its copy ever since.
+bool have_every_write(const Layout& old, const std::vector<Inventory>& sealed) {
+  const auto vouches = [&](const Inventory& each) {
+    return each.is_own && each.era != 0 && !each.cut_short && each.layout.token == old.token;
+  };
+  return std::ranges::count_if(sealed, vouches) + old.quorum() > old.voters().size();
+}
+
 Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& peers) {
   mend_logs(sealed, peers);
   // The copy of a fork says nothing of what has happened on this side since they parted.
@@ -280,9 +289,12 @@ Fetched newest_copy(const Handover& plan, std::vector<Inventory> sealed, Peers& 
   // An era whose layout was never seen to change may not have opened, and then the one before has everything.
   const bool stale = plan.old.revision > 0 && std::pair(copy.layout.era, copy.layout.revision) <
                                                   std::pair(plan.old.era, plan.old.revision);
-  if ((stale || empty_handed.size() + plan.excused >= plan.old.quorum()) && !plan.overridden) {
+  const bool has_lost_writes = stale || empty_handed.size() + plan.excused >= plan.old.quorum();
+  if (has_lost_writes && !plan.overridden) {
     throw std::runtime_error(describe_lost_writes(newest.offer.machine, empty_handed, plan.old.quorum()));
   }
+  if (!have_every_write(plan.old, sealed)) fetched.lapse = Lapse::possible;
+  if (has_lost_writes || !copy.damaged.empty()) fetched.lapse = Lapse::certain;
   fetched.other_losses = other_losses(plan, copy, std::move(empty_handed));
   return fetched;
 }
@@ -327,7 +339,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     ++index;
   }
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
-  auto [newest, source, losses] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
+  auto [newest, source, losses, lapse] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
   Table& table = newest.table;
   if (plan.approve) plan.approve(table, losses);
 
@@ -373,8 +385,9 @@ Layout hand_over(const Handover& plan, Peers& peers) {
     std::ranges::transform(voters, std::back_inserter(next.last_override.voters), &Holder::machine);
   }
   if (plan.rival_era >= plan.old.era && plan.rival_era != 0) next.last_override = {next.token, last_era};
-  if (const std::vector<Write> writes = plan.tidy(table.select("", true), plan.old.era); !writes.empty())
-    table.apply(writes);
+  table.amend(plan.tidy(table.select("", true), plan.old.era));
+  table.version = next.version_base();  // or a write that was lost may have had the next
+  if (lapse) table.amend(plan.note_lapse(table.select("", true), *lapse));
   const json found{{"layout", next}, {"table", table}};
   const Duration limit = step_limit + time_to_send(encode(found).size() * next.holders.size());
   if (left_out.size() > 1) {

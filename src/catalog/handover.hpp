@@ -35,8 +35,9 @@ struct Handover {
   std::string leaving;  // one of two mirrors, which is sealed and read, and gives its place to the newcomer
   std::set<std::string> lost;  // that the operator gave up on, whether voters or not
   std::string splits_from;     // the cluster's id, if the new era is to be of another
-  std::function<std::string(const std::vector<Record>&)> digest;  // these two as in Options
+  std::function<std::string(const std::vector<Record>&)> digest;  // these three as in Options
   decltype(Options::tidy) tidy;
+  decltype(Options::note_lapse) note_lapse;
   // Optional. It sees the records before any copy is replaced, and may throw. With them come sentences on
   // what is lost for other reasons than the absence of `lost`.
   std::function<void(const Table&, std::vector<std::string>)> approve;

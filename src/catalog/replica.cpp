@@ -216,6 +216,7 @@ Inventory Replica::take_inventory() {
       inventory.bytes += bytes;
   }
   inventory.layout = copy->layout;
+  inventory.is_own = copy->seat == last_seat_;
   inventory.doubted = failed_recoveries_ >= max_failed_recoveries;
   inventory.position = copy->layout.etcd ? read_log_position(launcher_.data_dir(copy->seat))
                                          : LogPosition{0, copy->table.version};
@@ -300,7 +301,7 @@ void Replica::weigh_against(const Layout& fork) {
 
 void Replica::found(const Layout& layout, Table table) {
   const std::scoped_lock lock(command_mutex_);
-  table.version = layout.version_base();
+  table.version = std::max(table.version, layout.version_base());
   take_seat(layout, std::move(table), true);
 }
 
@@ -324,6 +325,7 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
     for (const auto& superseded : launcher_.log_files(".wal")) file_.make_room_for(copy, superseded);
     if (std::filesystem::remove(offers_file_.path())) sync_name(path());
     failed_recoveries_ = 0;
+    last_seat_ = own->seat;
     if (layout.etcd) {
       // Once etcd has the records, the file need only say where they are.
       mend_ = [this, pointer = Copy{layout, own->seat, {}, {}, true}] { return file_.mend(pointer); };
@@ -373,7 +375,9 @@ void Replica::resume_alone() {
                              " is missing, old or damaged, and no other machine has a copy");
   }
   sync_name(path());  // the last process may have died between renaming the file and syncing its folder
-  const std::string seat = copy->seat;
+  if (copy->seat != last_seat_)
+    copy->table.amend(options_.note_lapse(copy->table.select("", true), Lapse::possible));
+  const std::string seat = last_seat_ = copy->seat;
   const auto files = std::make_shared<FileSeat>(std::move(*copy), file_, peers_);
   mend_ = [files] { return files->mend(); };
   mend_file();

@@ -28,13 +28,14 @@ struct Inventory {
   std::uintmax_t bytes = 0;                 // of its records on the disk
   // If it has no copy: those that it offered, and is known not to have taken.
   std::set<std::string> unused_seats;
-  Layout layout;  // of its copy
+  Layout layout;        // of its copy
+  bool is_own = false;  // this process has written that copy, so it is no backup
 
   [[nodiscard]] auto progress() const { return std::pair(era, position); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Inventory, offer, has_etcd, era, position, doubted, cut_short,
                                                 reached, damaged_entries, applied, bytes, unused_seats,
-                                                layout)
+                                                layout, is_own)
 
 // Thread-safe. A command that is refused or fails throws.
 // Requires: the threads that call check_seat() live as long as the seat should.
@@ -142,6 +143,7 @@ class Replica {
   std::function<std::unique_ptr<ChildProcess>()> start_etcd_;  // set from taking a seat until it is called
   std::unique_ptr<ChildProcess> etcd_;
   int failed_recoveries_ = 0;
+  std::string last_seat_;
   std::function<bool()> mend_;  // set by the last seat, and kept when that is given up
 
   std::pair<std::string, LogPosition> longest_log_;  // and its seat

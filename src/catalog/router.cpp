@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "catalog/fork.hpp"
+
 namespace troth::catalog {
 namespace {
 
@@ -70,10 +72,18 @@ Listing Router::relay_read(const json& question) {
                                 std::min(deadline_in(question), now() + max_relayed_try));
 }
 
+bool Router::has_changed_sides(const Layout& layout) {
+  const std::scoped_lock lock(mutex_);
+  if (layout.token == written_in_.token) return false;
+  const Layout last = std::exchange(written_in_, layout);
+  return parting_of(layout, last) != nullptr || parting_of(last, layout) != nullptr;
+}
+
 Outcome Router::write(const Transaction& transaction, Instant deadline) {
   do {
     if (!peers_.disputant().empty()) continue;
     const Layout layout = peers_.layout();
+    if (has_changed_sides(layout)) return {Status::conflict};
     Outcome outcome;
     if (layout.etcd) {
       outcome = etcd_for(layout)->write(transaction, deadline);

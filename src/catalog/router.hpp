@@ -27,6 +27,8 @@ class Router final : public Backend {
  private:
   [[nodiscard]] Listing read_etcd(const Layout& layout, const std::string& key, bool as_prefix,
                                   Instant deadline);
+  // Since the last call. Each side of a fork gives the same versions, so the writer must read again.
+  [[nodiscard]] bool has_changed_sides(const Layout& layout);
   [[nodiscard]] std::shared_ptr<EtcdStore> etcd_for(const Layout& layout);
   [[nodiscard]] std::vector<std::string> endpoints(const std::string& token, bool repeat);
 
@@ -38,6 +40,7 @@ class Router final : public Backend {
 
   std::atomic<bool> has_failed_to_read_ = false;  // the last time that it asked etcd itself
   std::mutex mutex_;
+  Layout written_in_;
   std::map<std::string, std::shared_ptr<EtcdStore>> etcd_;  // by token
 };
 

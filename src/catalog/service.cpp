@@ -45,6 +45,8 @@ Options completed(Options options) {
       return std::vector<Write>();  // the catalog opens all the same
     }
   };
+  if (!options.note_lapse)
+    options.note_lapse = [](const std::vector<Record>&, Lapse) { return std::vector<Write>(); };
   options.dir = std::filesystem::absolute(options.dir);
   return options;
 }

@@ -49,6 +49,12 @@ struct Split {
   std::uint64_t revision = 0;
 };
 
+// What the catalog knows of its latest writes, when it cannot show that it has them all.
+enum class Lapse : std::uint8_t {
+  possible,  // it goes on from disks, which may have been restored, or without most of its holders
+  certain,   // it lacks some, and the operator has told it to go on
+};
+
 struct Options {
   std::filesystem::path dir;          // for this service alone; made if missing
   std::string machine;                // unique in the cluster, and the same after a restart
@@ -79,6 +85,8 @@ struct Options {
   std::string erasable;
   // Optional. What to change in the records of that era before a new one is founded on them, and may throw.
   std::function<std::vector<Write>(const std::vector<Record>&, std::uint64_t era)> tidy;
+  // Optional. What to change in those records before they answer anyone again, and may throw.
+  std::function<std::vector<Write>(const std::vector<Record>&, Lapse)> note_lapse;
 };
 
 // Asks every other machine for its news(), now. None if one of them does not answer.

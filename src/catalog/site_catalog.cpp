@@ -33,6 +33,8 @@ std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
   return endpoints;
 }
 
+Version version_base(std::uint64_t epoch) { return epoch << 48U; }
+
 bool is_mark(const Record& record) { return record.key.starts_with(progress_prefix); }
 
 std::string root_of(const security::Credentials& credentials) { return "/troth/" + credentials.cluster_id(); }
@@ -128,6 +130,8 @@ SiteCatalog::Mark SiteCatalog::mark() const {
 }
 
 void SiteCatalog::raise(const Mark& mark) {
+  std::unique_lock between_writes(epoch_mutex_, std::defer_lock);
+  if (mark.epoch > this->mark().epoch) between_writes.lock();
   const std::scoped_lock lock(mutex_);
   if (mark.order() > mark_.order()) mark_ = mark;
 }
@@ -324,19 +328,28 @@ Listing SiteCatalog::read_all(Instant deadline) {
 
 Listing SiteCatalog::read(const std::string& key, bool as_prefix, Instant deadline) {
   if (!is_fit(deadline) || (!adds_up_ && read_all(deadline).status != Status::ok)) return {};
+  const Version base = version_base(mark().epoch);
   Listing listing = key.empty() ? read_all(deadline) : checked_.read(key, as_prefix, deadline);
   if (listing.status != Status::ok) {
     fit_ = false;
     return {};
   }
   std::erase_if(listing.records, is_mark);
+  for (Record& record : listing.records) record.version += base;
   return listing;
 }
 
 Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   if (!is_fit(deadline)) return {};
+  std::shared_lock in_epoch(epoch_mutex_);
   Mark own{mark().epoch, absent, writer_};
+  const Version base = version_base(own.epoch);
   Transaction marked = transaction;
+  for (Condition& condition : marked.conditions) {
+    if (condition.version == absent) continue;
+    if (condition.version <= base) return {Status::conflict};
+    condition.version -= base;
+  }
   marked.writes.push_back({own.key(), ""});
   if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
     marked.writes.push_back({tally_key, tally_.after(transaction.writes, vouched_).text()});
@@ -344,7 +357,8 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
              std::ssize(transaction.writes)) {
     marked.writes.push_back({tally_key, std::nullopt});
   }
-  const Outcome outcome = checked_.write(marked, deadline);
+  Outcome outcome = checked_.write(marked, deadline);
+  in_epoch.unlock();
   // Its writer repeats one whose outcome is unknown, or reads that it has landed, and then confirms it.
   if (outcome.status == Status::ok || outcome.status == Status::unknown) {
     if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
@@ -354,7 +368,7 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
     may_have_landed_ = outcome.status == Status::unknown;
   }
   if (outcome.status == Status::ok) {
-    own.version = outcome.version;
+    own.version = std::exchange(outcome.version, outcome.version + base);
     raise(own);
     save();
   } else if (outcome.status != Status::conflict || may_have_landed_) {
@@ -406,9 +420,13 @@ std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool f
   if (std::string doubt = doubt_loss(shows_it); !doubt.empty()) return doubt;
   deadline = now() + site_override_limit;
   if (!force) return "the site's etcd lacks writes that were confirmed; give --force to lose them";
-  if (progress->empty() && unchecked_.read("", true, deadline).records.empty())
+  const Listing found = unchecked_.read("", true, now() + write_back_limit);
+  if (found.status != Status::ok) return "";
+  if (found.records.empty())
     return "the site's etcd has no catalog of this cluster; restore one, or give a new cluster empty folders";
-  (void)unchecked_.write({.writes = {{next_epoch_key(*progress), ""}, {tally_key, std::nullopt}}}, deadline);
+  Transaction going_on{.writes = options_.note_lapse(found.records, Lapse::certain)};
+  going_on.writes.insert(going_on.writes.end(), {{next_epoch_key(*progress), ""}, {tally_key, std::nullopt}});
+  (void)unchecked_.write(going_on, now() + site_override_limit);
   return "";
 }
 

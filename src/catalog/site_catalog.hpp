@@ -4,9 +4,13 @@
 // the newest of those that it has written or heard of, its *mark*, on its disk, and every call is conditional
 // on the etcd having it. So an etcd that has gone back answers nothing, until it returns or a new epoch is
 // begun in it: by a coordinator that has written back all that it lacks, or by the operator.
+//
+// An etcd that has gone back gives its revisions again. So the versions that callers see have the epoch too.
 // A damaged member gives the same answers as a snapshot, so neither happens unless most members show the
 // loss.
 #pragma once
+
+#include <shared_mutex>
 
 #include "catalog/copy.hpp"
 #include "catalog/etcd_store.hpp"
@@ -92,6 +96,8 @@ class SiteCatalog final : public Backend {
   Table vouched_;
   RecordSum tally_;  // of vouched_
   Canvass canvass_;
+
+  std::shared_mutex epoch_mutex_;  // shared by writes, through which the mark stays in its epoch
 
   std::mutex renewing_mutex_;
   std::string certificates_;  // as last renewed

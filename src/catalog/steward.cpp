@@ -249,6 +249,7 @@ bool Steward::confirm_etcd(const Handover& plan) {
 void Steward::run(Handover plan) {
   plan.digest = options_.digest;
   plan.tidy = options_.tidy;
+  plan.note_lapse = options_.note_lapse;
   if (!confirm_etcd(plan)) return;
   // The pause grows while handovers keep coming, whether they fail or their eras do.
   if (now() - next_handover_ > max_handover_pause) handover_pause_ = {};

@@ -25,6 +25,10 @@ struct Table {
 
   [[nodiscard]] bool allows(const std::vector<Condition>& conditions) const;
   Replaced apply(const std::vector<Write>& writes);
+  // The same, but no writes leave the version as it is.
+  void amend(const std::vector<Write>& writes) {
+    if (!writes.empty()) apply(writes);
+  }
   // Takes back the last apply().
   void undo(const Replaced& replaced);
   [[nodiscard]] std::vector<Record> select(const std::string& key, bool as_prefix) const;

@@ -52,6 +52,7 @@ keeper::Caller Correspondent::new_caller() const {
 Json Correspondent::ask(const std::string& type, const Addressee& job, Json request) {
   if (check_) check_();
   request.update({{"job", job.id}, {"life", job.life}});
+  request.emplace("moment", job.moment);
   return client_.poll(type, request);
 }
 
@@ -143,6 +144,8 @@ void Correspondent::read(const Addressee& job, keeper::Letter file,
     }
     if (is_fresh) std::this_thread::sleep_for(100ms);
     const Json listed = look(job, {{"name", file.name}, {"emitted", is_emitted}}).at("letters");
+    if (!listed.empty() && listed.front().at("blob").at("hash") != file.blob.hash)
+      throw std::runtime_error(keeper::gone_back_error(job.id));
     if (!listed.empty()) file = listed.front();
     holders_ = new_caller();  // the credentials may have changed
   }

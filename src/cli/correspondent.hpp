@@ -15,6 +15,8 @@ struct Addressee {
   std::string life;
   std::string follows{};  // if given, it takes letters only as the second start of the job with that life
   bool inherits = false;  // the letters are an earlier job's, which it takes before any others
+  Json moment =
+      nullptr;  // if not null, requests about it throw once the catalog has gone back to before this
 };
 
 // A letter on its way to a job. `read` gives its bytes, the same at every call.

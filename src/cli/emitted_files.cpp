@@ -4,7 +4,6 @@
 
 #include "cli/delivered_files.hpp"
 #include "folder/emitted_file.hpp"
-#include "launch/mail.hpp"
 
 namespace troth::cli {
 
@@ -28,19 +27,18 @@ void announce_written(const fs::path& file) { remark("wrote {}\n", file.string()
 
 void EmittedFiles::deliver(bool to_the_end) {
   for (Instant heard = keeper::now();;) {
-    const Json answer = mail_.look(job_, {{"after", listed_}, {"at_once", !to_the_end}});
+    const Json answer = mail_.look(job_, {{"after", listed_.size()}, {"at_once", !to_the_end}});
     if (answer.contains("again")) {
       if (to_the_end || keeper::now() < heard + listing_patience) continue;
       throw NoAnswer(answer["again"].get<std::string>());
     }
-    for (const keeper::Letter& file : answer.at("letters").get<std::vector<keeper::Letter>>()) {
-      const auto earlier = written_.find(file.name);
-      if (earlier == written_.end() || earlier->second.letter.blob.hash != file.blob.hash) deliver_one(file);
-      ++listed_;
+    const std::vector<keeper::Letter> files = answer.at("letters");
+    if (job_.moment.is_null() || !files.empty()) job_.moment = answer.value("moment", Json());
+    for (const keeper::Letter& file : files) {
+      deliver_one(file);
+      listed_[file.name] = file.blob.hash;
     }
-    const bool has_gone_back = answer.at("count") < listed_;
-    if (has_gone_back) listed_ = 0;
-    const bool has_more = has_gone_back || (answer["count"] > listed_ && !answer["letters"].empty());
+    const bool has_more = answer.at("count") > listed_.size() && !files.empty();
     if (!has_more && (!to_the_end || keeper::has_ended(answer.at("state")))) return;
     heard = keeper::now();
   }
@@ -49,9 +47,6 @@ void EmittedFiles::deliver(bool to_the_end) {
 void EmittedFiles::deliver_one(const keeper::Letter& file) {
   check_interrupt();
   try {
-    const auto earlier = written_.find(file.name);
-    if (earlier != written_.end() && earlier->second.letter.blob.hash != file.blob.hash)
-      throw std::runtime_error(launch::second_value_error(true, file.name));
     const fs::path wanted = folder_ / keeper::plain_name(file.name);
     if (inherited_.erase(file.name) > 0 && holds_letter(wanted, job_, file)) {
       written_[file.name] = {file, wanted};
@@ -80,8 +75,7 @@ void EmittedFiles::keep_up_with(const Json& job, const std::function<void()>& ch
   mail_.await_holders(has_ended ? usual_holder_patience : Duration{}, check);
   try {
     if (has_ended || keeper::now() > next_retry_) retry_unwritten();
-    if (has_ended) listed_ = 0;
-    if (job.at("emitted_files") != listed_) deliver(false);
+    if (job.at("emitted_files") != listed_.size()) deliver(false);
     unlisted_.clear();
   } catch (const Interrupted&) {
     throw;
@@ -126,11 +120,8 @@ void EmittedFiles::deliver_rest(keeper::Unpacked& result) {
       unwritten_[name] = {each.letter, "a file of the result has taken its place"};
   }
   retry_unwritten();
-  if (written_.size() < result.emitted_files) {
-    listed_ = 0;
-    deliver(false);
-  }
-  miss_unlisted_files(result, std::max(listed_, written_.size()));
+  if (listed_.size() < result.emitted_files) deliver(false);
+  check_emitted_files(result, listed_);
 }
 
 }  // namespace troth::cli

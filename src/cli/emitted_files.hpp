@@ -15,6 +15,8 @@ class EmittedFiles {
       : mail_(client), job_(std::move(job)), folder_(std::move(folder)), also_in_(std::move(also_in)) {}
 
   [[nodiscard]] const std::string& job_id() const { return job_.id; }
+  // As in an Addressee: what the files so far rest on.
+  [[nodiscard]] const Json& moment() const { return job_.moment; }
 
   // An earlier run has emitted it, so it is left alone if the folder has it as it is.
   void note_inherited(const std::string& name) { inherited_.insert(name); }
@@ -26,7 +28,7 @@ class EmittedFiles {
   // Throws if it fails.
   void write(const keeper::Letter& file);
   // Once the result is in the same folder: writes those that have come meanwhile, and again any whose place
-  // it took. `result.spared` tells of files that the catalog has lost.
+  // it took. `result.spared` tells of files that are not the result's, or that the catalog has lost.
   void deliver_rest(keeper::Unpacked& result);
 
   // Says which have got spare names, and why the rest are not written; or "".
@@ -51,8 +53,8 @@ class EmittedFiles {
   Addressee job_;
   fs::path folder_;
   fs::path also_in_;
-  std::size_t listed_ = 0;
-  // These go by name. A catalog that is rebuilt may list the files in another order.
+  // These go by name.
+  std::map<std::string, std::string> listed_;  // their hashes
   std::set<std::string> inherited_;
   std::map<std::string, Written> written_;
   std::map<std::string, Unwritten> unwritten_;

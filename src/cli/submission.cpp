@@ -388,6 +388,7 @@ Json await_job(Client& client, const std::string& job, std::optional<Duration> p
   Json request = first_inquiry(client, job);
   for (Instant heard = now();;) {
     if (check) check();
+    if (emitted != nullptr) request["moment"] = emitted->moment();
     Json answer = client.poll("wait", request);
     remark_on_namesakes(answer);
     // From here on it is that job, even if another takes its id.

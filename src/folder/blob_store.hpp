@@ -97,6 +97,8 @@ class BlobStore {
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
   // A copy that an earlier coordinator asked for is `over`, as for obtain().
   void note_term(std::uint64_t term);
+  // Terms go back with the catalog, so any request of a new timeline is later than those so far.
+  void forget_stamps();
   // Those of these kept names that have a file which reads right from the disk now.
   [[nodiscard]] std::set<std::string> sound_among(const std::set<std::string>& names);
   [[nodiscard]] std::vector<fs::path> kept_files();

@@ -69,13 +69,22 @@ bool CheckpointStore::is_whole(const std::string& job, const SavedPart& part) co
                              [&](const auto& file) { return has_file(job, file.first, file.second); });
 }
 
+bool CheckpointStore::is_of_lost_past(const std::string& job, const SavedPart& part) const {
+  const std::shared_ptr<const Timeline> timeline = timeline_;
+  if (!timeline || (part.base_epoch == 0 && job == job_of(job))) return false;
+  // A salvaged part stands alone, and may have what other machines had heard later, as in a group's result.
+  return part.moment.writes == 0 ||
+         (part.base_epoch != 0 ? part.moment.timeline != timeline->id : !timeline->has(part.moment));
+}
+
 std::vector<SavedPart> CheckpointStore::load(const std::string& job) const {
   std::vector<SavedPart> parts;
   for (const fs::path& index : read_folder(root_ / job / "parts")) {
     const std::string text = read_if_present(index).value_or("");
     try {
       const SavedPart part = decode_index(text);
-      if (part.format != format_version || index != index_of(job, part)) continue;
+      if (part.format != format_version || index != index_of(job, part) || is_of_lost_past(job, part))
+        continue;
       for (const auto& [name, bytes] : part.files) plain_name(name);
       parts.push_back(part);
     } catch (const std::exception&) {

@@ -9,11 +9,11 @@
 // a job's id is used again. Every method may block, and may be called from any thread.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 
 #include "control/connection.hpp"
-#include "folder/mail_marks.hpp"
 
 namespace troth::keeper {
 
@@ -34,16 +34,12 @@ struct SavedPart {
   // copied.
   std::int64_t base_epoch = 0;
   std::uint64_t memory_bytes = 0;  // that loading it takes; 0 if the program does not say
-  LetterMark messages{};
-  LetterMark emitted{};
+  Moment moment{};                 // with no writes if an earlier release saved it
   // Of its files as they were saved, unless an earlier release did that.
   std::map<std::string, std::string> hashes{};
-  std::string sources{};  // see digest_of_sources(); "" if an earlier release saved it
-
-  [[nodiscard]] MailMarks marks() const { return {messages, emitted}; }
 };
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
-           memory_bytes, messages, emitted, hashes, sources)
+           memory_bytes, moment, hashes)
 
 // A file that an earlier part has, and a new one needs too, is gone or has another size.
 class DamagedFile : public std::runtime_error {
@@ -61,6 +57,10 @@ class CheckpointStore {
   [[nodiscard]] fs::path files_of(const std::string& job) const { return root_ / job / "files"; }
   [[nodiscard]] const fs::path& root() const { return root_; }
   [[nodiscard]] Names jobs() const;
+
+  // The catalog names no group's part and no salvaged one. From now on, those of another past count as
+  // missing.
+  void note_timeline(Timeline timeline) { timeline_ = std::make_shared<const Timeline>(std::move(timeline)); }
 
   // Deletes all but `restore` and what was salvaged since, refuses other attempts from now on, and returns
   // the parts that are whole. Requires: attempts begin in their order.
@@ -124,14 +124,16 @@ class CheckpointStore {
   [[nodiscard]] fs::path index_of(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
   [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
+  [[nodiscard]] bool is_of_lost_past(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
   std::vector<SavedPart> keep_only(const std::string& job, const Checkpoint& restore);
   void require_current(const std::string& job, const std::string& token) const;
 
   const fs::path root_;
-  std::mutex mutex_;                              // held while the set of parts changes
-  std::map<std::string, std::string> tokens_;     // of each job's current attempt
-  std::map<std::string, unsigned> failed_reads_;  // since the job last saved a part here
+  std::atomic<std::shared_ptr<const Timeline>> timeline_;  // null until it is known
+  std::mutex mutex_;                                       // held while the set of parts changes
+  std::map<std::string, std::string> tokens_;              // of each job's current attempt
+  std::map<std::string, unsigned> failed_reads_;           // since the job last saved a part here
   // By job, the files that came for each checkpoint. Their parts may never follow.
   std::map<std::string, std::map<Age, Names>> received_;
 };

@@ -32,12 +32,18 @@ fs::path write_emitted(const fs::path& folder, const std::string& name, const Em
   return target;
 }
 
-void miss_unlisted_files(Unpacked& result, std::size_t listed) {
-  if (listed >= result.emitted_files) return;
+void check_emitted_files(Unpacked& result, const std::map<std::string, std::string>& listed) {
+  for (const auto& [name, hash] : listed) {
+    if (!result.mail || result.mail->agrees_with(true, name, hash)) continue;
+    return result.spared.push_back(
+        fmt::format("the catalog has gone back, and the result was not made with {}",
+                    launch::describe_letter(true, name)));
+  }
+  if (listed.size() >= result.emitted_files) return;
   result.spared.push_back(
       fmt::format("the catalog has lost {} of the job's {} emitted files; `troth result` reads them from the "
                   "keepers' folders while the cluster is stopped",
-                  result.emitted_files - listed, result.emitted_files));
+                  result.emitted_files - listed.size(), result.emitted_files));
 }
 
 }  // namespace troth::keeper

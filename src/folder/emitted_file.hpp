@@ -13,7 +13,8 @@ using EmittedBytes = std::function<void(const std::function<Sink()>& begin)>;
 fs::path write_emitted(const fs::path& folder, const std::string& name, const EmittedBytes& bytes,
                        Unpacked& result, const Staging& staging = {});
 
-// Adds to `result.spared` if the job has emitted more than the catalog lists, as after a restore.
-void miss_unlisted_files(Unpacked& result, std::size_t listed);
+// Adds to `result.spared` unless `listed`, which has hashes by name, is just the files that the result was
+// made with. They can differ after a restore.
+void check_emitted_files(Unpacked& result, const std::map<std::string, std::string>& listed);
 
 }  // namespace troth::keeper

@@ -15,6 +15,11 @@ std::string lost_letter_error(bool is_emitted, const std::string& name) {
   return fmt::format("every copy of {} is gone", launch::describe_letter(is_emitted, name));
 }
 
+std::string gone_back_error(const std::string& job) {
+  return "the catalog has gone back, so files that job " + job +
+         " has emitted may be of a past that is lost; discard them, and read the job again";
+}
+
 Sink skipping(std::uint64_t count, Sink sink) {
   return [count, sink = std::move(sink)](std::string_view bytes) mutable {
     const std::size_t skipped = std::min<std::uint64_t>(count, bytes.size());

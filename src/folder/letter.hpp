@@ -5,10 +5,12 @@
 //   post     {letters: [Letter], from, identity}  `from` is the machine that has their blobs, if any does.
 //            `identity` is that of the nodes that emitted them.
 //            The answer is {kept}, {waiting: why} or {objection: why}; or {missing: machine}, to which the
-//            blobs are to be put. With {kept} come {marks} that cover the files, if they were emitted.
+//            blobs are to be put.
 //   letters  {name} or {after: count}, and maybe {at_once}
 //            The answer is {letters: [Letter], count, state, error}, with the last two of the job.
-// Either may have {marks: [MailMarks]}. If the catalog lacks one of those, the answer is only {other_past}.
+// Each answer has the catalog's {moment}. A client that follows the job gives that back, also with "wait",
+// and is refused if the catalog has gone back since. An attempt gives its {timeline}, and is served only in
+// that.
 #pragma once
 
 #include "control/caller.hpp"
@@ -32,6 +34,7 @@ TROTH_JSON(Letter, name, blob, bytes, addresses, may_be_lost)
 [[nodiscard]] std::string letter_line(const std::string& job, const std::string& life, bool is_emitted,
                                       const std::string& name);
 [[nodiscard]] std::string lost_letter_error(bool is_emitted, const std::string& name);
+[[nodiscard]] std::string gone_back_error(const std::string& job);
 
 // Passes on all but the first `count` bytes.
 [[nodiscard]] Sink skipping(std::uint64_t count, Sink sink);

@@ -21,6 +21,7 @@
 #include "keeper/membership/link_check.hpp"
 #include "keeper/membership/probe.hpp"
 #include "keeper/membership/recall.hpp"
+#include "keeper/membership/stored_timeline.hpp"
 #include "keeper/notice.hpp"
 #include "keeper/requests/requests.hpp"
 
@@ -89,7 +90,8 @@ catalog::Options catalog_options(Machine& machine, bool founder) {
           },
       .digest = [](const auto& records) { return Coordinator::digest_of(Coordinator::parse(records)); },
       .erasable = std::string(job_prefix),
-      .tidy = forget_ended_jobs_values};
+      .tidy = forget_ended_jobs_values,
+      .note_lapse = begin_timeline};
 }
 
 // A keeper that starts as a joiner drops --machines from its settings.

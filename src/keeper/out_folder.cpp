@@ -156,10 +156,10 @@ class OutOrder {
 
 // A file that is lost costs only itself.
 void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging& staging, Unpacked& result) {
-  std::size_t listed = 0;
-  for (std::vector<Letter> files; !(files = order.emitted_files({{"after", listed}})).empty();
-       listed += files.size()) {
+  std::map<std::string, std::string> listed;
+  for (std::vector<Letter> files; !(files = order.emitted_files({{"after", listed.size()}})).empty();) {
     for (const Letter& file : files) {
+      listed[file.name] = file.blob.hash;
       try {
         write_emitted(folder, file.name, std::bind_front(&OutOrder::read, &order, file), result, staging);
       } catch (const NoCopy&) {
@@ -167,7 +167,7 @@ void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging&
       }
     }
   }
-  miss_unlisted_files(result, listed);
+  check_emitted_files(result, listed);
 }
 
 // The cluster's own faults pass. A folder's may not, and nobody can fetch the result until the job is done.

@@ -68,7 +68,7 @@ TEST(StoredJob, OneThatFilledItsPiecesInAnOlderReleaseCanBeWrittenAgain) {
     (void)store.put(board_key(job_prefix, id), to_text(fields), 0, {});
   }
 
-  Ledger ledger(loop, store, {leader_key, "me", 1}, [] {});
+  Ledger ledger(loop, store, {leader_key, to_text(Leader()), 1}, [] {});
   for (JobRecord record : read_jobs(store.list("", {}).records).jobs) {
     record.attempts = 7;
     write_job(ledger, record, false, [] {});
@@ -91,7 +91,7 @@ std::vector<catalog::Record> records_after(const std::function<void(Ledger&)>& w
   static auto& loops = *new std::list<Loop>;
   StoreInMemory& store = stores.emplace_back();
   Loop& loop = loops.emplace_back();
-  Ledger ledger(loop, store, {leader_key, "me", 1}, [] {});
+  Ledger ledger(loop, store, {leader_key, to_text(Leader()), 1}, [] {});
   write(ledger);
   ledger.confirm([&loop] { loop.stop(); });
   loop.run();

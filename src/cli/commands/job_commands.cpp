@@ -60,7 +60,7 @@ keeper::Unpacked fetch_with_emitted(Client& client, const JobCommandOptions& opt
   remark_on_namesakes(job);
   if (!job.contains("emitted_files")) {  // it is set aside
     keeper::Unpacked result = fetch_result(client, options.job, out, job);
-    miss_unlisted_files(result, 0);
+    check_emitted_files(result, {});
     return result;
   }
   EmittedFiles emitted(client, {job.at("id"), job.at("life")}, out);

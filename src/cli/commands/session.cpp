@@ -12,6 +12,7 @@
 #include "cli/receipts.hpp"
 #include "control/process.hpp"
 #include "control/unfinished_files.hpp"
+#include "folder/emitted_file.hpp"
 #include "folder/set_aside.hpp"
 
 namespace troth::cli {
@@ -65,12 +66,13 @@ class ClientSession {
     options.jobs = {options.job};
     if (type == "start") return start(options.where.dir, request.at("words"));
     if (type == "submit") return submit_job(options, request);
-    if (type == "look") return look(client(options), options.job);
+    if (type == "look") return look(client(options), options.job, request.value("moment", Json()));
     if (type == "status") return status(client(options), request.at("jobs"));
     if (type == "find") return summary_of(client(options), options.job);
     if (type == "result") return write_files(options, request.at("out"));
     if (type == "send") return send(options, request);
     if (type == "emitted") return list_emitted(options, request.at("which"));
+    if (type == "check") return check_emitted(options, request.at("hashes"));
     if (type == "read") return read_emitted(options, request.at("letter"));
     if (type == "save")
       return save_emitted(options, request.at("letter"), request.at("out"), request.value("taken", false));
@@ -140,15 +142,17 @@ class ClientSession {
   }
 
   // Has no "report" while the cluster can decide nothing.
-  static Json look(Client& client, const std::string& job) {
+  static Json look(Client& client, const std::string& job, const Json& moment) {
     using namespace std::chrono_literals;
+    Json glance = glance_at(client, job);
+    glance["moment"] = moment;
     Json report;
     try {
-      report = client.try_call("wait", glance_at(client, job), 2s);
+      report = client.try_call("wait", glance, 2s);
     } catch (const NoAnswer&) {
       // A job outlives a restart of every keeper.
       client.allow_to_start(60s);
-      report = client.try_call("wait", glance_at(client, job), 60s);
+      report = client.try_call("wait", glance, 60s);
     }
     if (report.contains("again"))
       return {{"ended", false}, {"line", "waiting: " + report["again"].get<std::string>()}};
@@ -199,7 +203,15 @@ class ClientSession {
   Json list_emitted(const JobCommandOptions& options, const Json& which) {
     const Json answer = mail(options).look(addressee(options), which);
     return {{"letters", answer.at("letters")},
+            {"moment", answer.value("moment", Json())},
             {"ended", !answer.contains("again") && keeper::has_ended(answer.at("state"))}};
+  }
+
+  Json check_emitted(const JobCommandOptions& options, const std::map<std::string, std::string>& hashes) {
+    keeper::Unpacked result = fetch_result(client(options), options.job, std::nullopt);
+    check_emitted_files(result, hashes);
+    require_none_spared(result);
+    return nullptr;
   }
 
   Json read_emitted(const JobCommandOptions& options, const keeper::Letter& file) {

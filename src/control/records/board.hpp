@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "control/records/basics.hpp"
+#include "control/records/timeline.hpp"
 
 namespace troth::keeper {
 
@@ -55,7 +55,8 @@ struct Leader {
   std::string boot;
   std::string address;
   std::uint64_t generation = 0;  // of its credentials
+  Moment moment{};               // of the catalog, with this write
 };
-TROTH_JSON(Leader, format, term, machine, boot, address, generation)
+TROTH_JSON(Leader, format, term, machine, boot, address, generation, moment)
 
 }  // namespace troth::keeper

@@ -44,6 +44,7 @@ struct JobRecord {
   std::uint32_t attempts = 0;
   std::uint32_t cores = 0;  // this and the next are of the latest
   std::uint64_t peak_bytes = 0;
+  std::string timeline;  // in which this was written
   Checkpoint checkpoint;
   Names checkpointed_on;                 // that attempt's machines, unless it takes all of a large cluster
   std::uint32_t checkpoint_working = 0;  // how many of them ran nodes
@@ -81,12 +82,12 @@ struct JobRecord {
   std::string accepted_by_copy;              // see name_of_copy()
   std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
 };
-TROTH_JSON(JobRecord, format, submission, life, sequence, submitted_at, state, error, attempts, cores,
-           peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds, checkpoint_at,
-           checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes, exits_since_checkpoint,
-           earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result, result_figures,
-           start_seconds, figures, history, narrowings, groups, ungrouped, held, segments, protocol,
-           exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
+TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at, state, error, attempts,
+           cores, peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds,
+           checkpoint_at, checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes,
+           exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result,
+           result_figures, start_seconds, figures, history, narrowings, groups, ungrouped, held, segments,
+           protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
            groups_saved, setback, lessons, child_deaths)
 
 inline bool has_ended(const std::string& state) {

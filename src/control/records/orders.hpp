@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/records/submission.hpp"
+#include "control/records/timeline.hpp"
 #include "launch/launch.hpp"
 #include "launch/library_copies.hpp"
 
@@ -53,6 +54,7 @@ struct Order {
   bool inherits_groups = false;              // as in a Launch
   bool has_mail = false;                     // from before this attempt
   std::uint32_t job_width = 1;               // as in a Launch
+  Moment moment;                             // at which it was given
   // These four are for a group, whose order each machine makes for itself.
   Names bundles;                          // as in a Launch
   std::uint64_t bytes_taken = 0;          // of the budget, by the trunk
@@ -61,10 +63,12 @@ struct Order {
 
   // It then has only the id and the program's name, since nothing is to run.
   [[nodiscard]] bool is_abridged() const { return submission.program.hash.empty(); }
+  // Attempts' numbers go back with the catalog, so they rank only orders that have the same.
+  [[nodiscard]] std::string life_in_timeline() const { return life + '/' + moment.timeline; }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, killing_kinds,
-           inherits_groups)
+           inherits_groups, moment)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

@@ -14,6 +14,7 @@
 #include "keeper/coordinator/job_page.hpp"
 #include "keeper/coordinator/machines/stalled_account.hpp"
 #include "keeper/coordinator/old_records.hpp"
+#include "keeper/membership/stored_timeline.hpp"
 
 namespace troth::keeper {
 
@@ -61,6 +62,18 @@ void add_listed_files(SetAside& entry, Job& job) {
                     [](const EmittedAnnex& each) -> const std::string& { return each.letter.name; });
 }
 
+// Once the catalog has gone back, a job keeps only its inputs and letters.
+void carry_into(const Timeline& timeline, JobRecord& job) {
+  const Moment written{std::exchange(job.timeline, timeline.id)};
+  if (timeline.has(written) || has_ended(job.state) || job.attempts == 0 || is_too_old(job)) return;
+  log_line(fmt::format("job {} starts from its root, since the catalog has gone back", job.submission.id));
+  History(job.history).end("the catalog has gone back", unix_seconds());
+  job.checkpoint = {};
+  job.checkpoint_seconds = 0;
+  job.checkpoint_effort = {};
+  job.groups_saved = job.groups.tasks = 0;
+}
+
 // Whether its answer could differ if something were set aside.
 bool needs_canvass(const Json& request) {
   const std::string type = request.at("type");
@@ -74,6 +87,7 @@ bool needs_canvass(const Json& request) {
 Coordinator::Stored Coordinator::parse(const std::vector<catalog::Record>& records) {
   Stored stored{read_jobs(records)};
   stored.deleted = read_stored_deletions(records);
+  stored.timeline = read_timeline(records);
   for (const catalog::Record& record : records) {
     if (record.key == members_key) stored.members = Json::parse(record.value);
     if (record.key.starts_with(inventory_prefix)) stored.inventory[record.key] = Json::parse(record.value);
@@ -130,6 +144,7 @@ Coordinator::Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& c
                   },
                   std::bind_front(&Repairer::abandon_segments, &repairer_),
                   {Json::parse(leadership.value).get<Leader>().term}},
+      timeline_(std::move(stored.timeline)),
       deleted_(std::move(stored.deleted)),
       inventory_(ledger_, std::move(stored.inventory)),
       repairer_(leadership_, jobs_, deleted_, inventory_),
@@ -138,6 +153,7 @@ Coordinator::Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& c
       on_deposed_(std::move(on_deposed)) {
   Json board = roster_.board();
   board[catalog_key] = catalog.news();  // those who join before the first tick may never get another board
+  board[timeline_key] = timeline_;
   if (stored.tainted_era > 0) board[tainted_era_key] = stored.tainted_era;
   for (const std::string& key : stored.stray_keys) ledger_.write(key, std::nullopt, [] {});
   for (JobRecord& record : stored.jobs) {
@@ -148,6 +164,7 @@ Coordinator::Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& c
       continue;
     }
     if (stored.converted.contains(id)) write_job(ledger_, record, false, [] {});
+    carry_into(timeline_, record);
     const std::uint64_t sequence = record.sequence;
     std::vector<MailPage>& mail = stored.mail[record.life];
     Job& job = *(jobs_[id] = std::make_unique<Job>(leadership_, std::move(record), true, std::move(mail)));
@@ -345,6 +362,8 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
                                         : doubt_about(id, "", life, repairer_.set_aside(id))),
         reply);
   }
+  if (const Json moment = request.value("moment", Json()); !moment.is_null() && !timeline_.has(moment))
+    return reply_if_current(refusal(gone_back_error(id)), reply);
   if (type == "delete") return remove(*job, reply);
   if ((type == "resume" || type == "post") && is_too_old(job->record()))
     return reply_if_current(refusal(advice_on_too_old(job->record())), reply);
@@ -543,11 +562,11 @@ void Coordinator::reply_from_catalog(const Json& answer, const Reply& reply) {
   const bool ailing = leadership_.is_ailing();
   if (ailing && leadership_.catalog.health().backend == "file") return reply(answer);
   in_background([&store = leadership_.catalog.store(), term = leadership_.stamp.term,
-                 boot = leadership_.machine.self.boot, ailing, answer, reply] {
+                 boot = leadership_.machine.self.boot, timeline = timeline_.id, ailing, answer, reply] {
     const catalog::Lookup lookup = store.get(leader_key, ailing ? 500ms : 3000ms);
     if (lookup.status != catalog::Status::ok || lookup.record.version == catalog::absent) return;
-    if (const Leader leader = Json::parse(lookup.record.value); leader.term == term && leader.boot == boot)
-      reply(answer);
+    const Leader leader = Json::parse(lookup.record.value);
+    if (leader.term == term && leader.boot == boot && leader.moment.timeline == timeline) reply(answer);
   });
 }
 
@@ -625,6 +644,7 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .submitted_at = unix_seconds(),
                                           .held = request.value("held", false),
                                           .attempts = resumption.checkpoint.attempt,
+                                          .timeline = timeline_.id,
                                           .checkpoint = resumption.checkpoint,
                                           .identity = resumption.identity},
                                 false);

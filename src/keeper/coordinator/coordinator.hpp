@@ -21,6 +21,7 @@ class Coordinator {
     Deletions deleted;
     InventoryPages inventory;
     std::uint64_t tainted_era = 0;
+    Timeline timeline;
   };
   [[nodiscard]] static Stored parse(const std::vector<catalog::Record>& records);
   // Sums up what clients may have been told: which jobs there are, and which have ended or been deleted.
@@ -113,6 +114,7 @@ class Coordinator {
   Leadership leadership_;
   HolderSpreader holder_spreader_{leadership_};
   Jobs jobs_;
+  const Timeline timeline_;
   Deletions deleted_;
   Inventory inventory_;
   Repairer repairer_;

@@ -25,7 +25,7 @@ using Seats = std::map<std::string, Seat>;  // by machine
 // seat or an earlier one. It goes there and back by the cluster's tree, which has every machine that is up.
 struct Dismissal {
   std::string job;
-  std::string life;
+  std::string life;           // in its timeline, as an Order gives it
   std::uint32_t attempt = 0;  // of the trunk
   std::string dispatcher;     // this and the next are machines' names
   std::string machine;

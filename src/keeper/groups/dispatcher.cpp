@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "keeper/ask_coordinator.hpp"
 #include "launch/groups.hpp"
 
 namespace troth::keeper {
@@ -77,7 +76,7 @@ void Dispatcher::hear(const Json& report) {
 void Dispatcher::send_seats() {
   for (const auto& [foreman, seats] : tree_.take_seats()) {
     const Json call{{"job", order_.submission.id},
-                    {"life", order_.life},
+                    {"life", order_.life_in_timeline()},
                     {"attempt", order_.attempt},
                     {"address", machine_.self.address}};
     foreman.empty() ? links_.follow(seats, call) : links_.post(foreman, {{"seats", seats}, {"call", call}});
@@ -138,35 +137,10 @@ void Dispatcher::advance() {
   plan_.advance(began);
   rests_until_ = now() + std::min<Duration>(rest_after_planning * (now() - began), tick_period);
   if (!plan_.failure().empty()) return fail(plan_.failure());
-  check_mail();
   answer_trunk();
   send_orders();
   std::ranges::move(plan_.take_finished(), std::back_inserter(unfetched_));
   fetch_results();
-}
-
-// With no answer a group runs again, which is always right.
-void Dispatcher::check_mail() {
-  auto doubts = plan_.take_doubts();
-  if (doubts.empty()) return;
-  const auto then = lifetime_.bind([this, token = order_.token](const std::string& id, bool is_there) {
-    if (token != order_.token) return;
-    if (!is_there)
-      log_line(
-          fmt::format("job {}: a group runs again, since the catalog lacks its mail", order_.submission.id));
-    plan_.note_mail(id, is_there);
-    request_advance();
-  });
-  in_background([&machine = machine_, job = Json{{"job", order_.submission.id}, {"life", order_.life}},
-                 doubts = std::move(doubts), then] {
-    for (const auto& [id, marks] : doubts) {
-      Json question = question_about(marks);
-      question.update(job);
-      Json answer;
-      run_logged([&] { answer = ask_coordinator(machine, "letters", question); });
-      then(id, answer.contains("letters"));
-    }
-  });
 }
 
 // A final cut might or might not have a result that came during it.
@@ -178,10 +152,8 @@ void Dispatcher::answer_trunk() {
     message["type"] = "group_returned";
     trunk->tell_root(message);
   };
-  for (const GroupPlan::Answer& answer : plan_.take_answers()) {
-    for (const MailMarks& marks : answer.marks) trunk->seen_mail().include(marks);
+  for (const GroupPlan::Answer& answer : plan_.take_answers())
     tell({answer.serials, folder_.path_of(answer.result)});
-  }
   for (const auto& [serial, why] : plan_.take_handed_back()) {
     log_line(fmt::format("job {}: a group goes back to the trunk: {}", order_.submission.id, why));
     tell({{serial}, ""});
@@ -215,8 +187,8 @@ bool Dispatcher::fetch(const GroupPlan::Finished& finished) {
 std::vector<Dismissal> Dispatcher::tick() {
   std::vector<Dismissal> dismissals;
   for (const std::string& name : tree_.tick(link_patience_ticks + 4 * report_ticks()))
-    dismissals.push_back(
-        {order_.submission.id, order_.life, order_.attempt, machine_.self.name, name, tree_.seat_of(name)});
+    dismissals.push_back({order_.submission.id, order_.life_in_timeline(), order_.attempt, machine_.self.name,
+                          name, tree_.seat_of(name)});
   send_seats();
   links_.tick();
   if (++ticks_ % sweep_ticks == 0) {
@@ -231,7 +203,7 @@ std::vector<Dismissal> Dispatcher::tick() {
 
 // A later seat may have brought it orders since.
 void Dispatcher::note_obeyed(const Dismissal& dismissal) {
-  if (dismissal.life != order_.life || dismissal.attempt != order_.attempt ||
+  if (dismissal.life != order_.life_in_timeline() || dismissal.attempt != order_.attempt ||
       !tree_.vacate(dismissal.machine, dismissal.seat))
     return;
   plan_.lose(dismissal.machine);

@@ -45,7 +45,6 @@ class Dispatcher {
   void send_orders();
   void request_advance();
   void advance();
-  void check_mail();
   void answer_trunk();
   void fetch_results();
   // Returns false if it must wait for another from the same source.

@@ -77,7 +77,6 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   order.signal = {.attempt = order.signal.attempt + 1, .committed = order.signal.committed};
   if (order.signal.attempt == most_group_attempts) failure_ = "a group has had too many attempts";
   group.stage = Stage::running;
-  group.mail = Group::Mail::sound;
   group.attempt_began = now;
   group.tally = {};
   group.pace = {};
@@ -203,9 +202,6 @@ void GroupPlan::drive(Group& group, Instant now) {
     if (!std::exchange(order.signal.finishing, true)) publish(group);
     if (!all_have(group, &Share::measured)) return;
     order.result = root.result;
-    for (const std::string& name : order.machines) {
-      if (const MailMarks& marks = hands_.at(name).report.marks; !marks.empty()) order.marks.push_back(marks);
-    }
     order.saved_tasks = root.figures.value("tasks", std::uint64_t{0});
     return finish(group, now);
   }

@@ -48,10 +48,7 @@ void GroupPlan::end_trunk_attempt() {
   wants_are_stale_ = true;
   own_serials_.clear();
   for (auto& [key, entry] : wanted_) entry.second.serial = 0;
-  for (auto& [id, group] : groups_) {
-    group.commits_left = commits_to_keep_result;
-    group.mail = Group::Mail::in_doubt;
-  }
+  for (auto& [id, group] : groups_) group.commits_left = commits_to_keep_result;
 }
 
 void GroupPlan::note_trunk_commit() {
@@ -308,29 +305,12 @@ bool GroupPlan::can_answer_with(const Group& group) const {
   return !wants_are_stale_ && group.stage == Stage::done && count_wanted(bundles) == bundles.size();
 }
 
-std::map<std::string, std::vector<MailMarks>> GroupPlan::take_doubts() {
-  std::map<std::string, std::vector<MailMarks>> doubts;
-  for (auto& [id, group] : groups_) {
-    if (group.mail != Group::Mail::in_doubt || group.order.marks.empty() || !can_answer_with(group)) continue;
-    group.mail = Group::Mail::asked;
-    doubts[id] = group.order.marks;
-  }
-  return doubts;
-}
-
-void GroupPlan::note_mail(const std::string& id, bool is_there) {
-  const auto found = groups_.find(id);
-  if (found == groups_.end() || found->second.mail != Group::Mail::asked) return;
-  found->second.mail = Group::Mail::sound;
-  if (!is_there) drop(id);
-}
-
 std::vector<GroupPlan::Answer> GroupPlan::take_answers() {
   std::vector<Answer> answers;
   for (auto& [id, group] : groups_) {
-    if (!can_answer_with(group) || (group.mail != Group::Mail::sound && !group.order.marks.empty())) continue;
+    if (!can_answer_with(group)) continue;
     past_.groups.done += std::exchange(group.uncounted, 0);
-    Answer& answer = answers.emplace_back(Answer{.result = group.order.result, .marks = group.order.marks});
+    Answer& answer = answers.emplace_back(Answer{.result = group.order.result});
     for (const Bundle& bundle : group.order.bundles)
       answer.serials.push_back(wanted_.extract(bundle.key()).mapped().second.serial);
     group.commits_left = commits_to_keep_result;

@@ -31,7 +31,6 @@ class GroupPlan {
   struct Answer {
     std::vector<std::uint64_t> serials;
     Blob result;
-    std::vector<MailMarks> marks{};
   };
 
   // `draw` gives a new random word each time. If it `may_inherit`, the crew may be running an earlier plan's
@@ -60,10 +59,6 @@ class GroupPlan {
   // Results to fetch. Each is given to the trunk only after note_fetched().
   [[nodiscard]] std::vector<Finished> take_finished() { return std::exchange(finished_, {}); }
   void note_fetched(const std::string& id, bool fetched, Instant now);
-  // The catalog may have gone back since an earlier attempt of the trunk's. So a result from then that has
-  // marks is given only after note_mail() has said, in this attempt, that the catalog has them. By id.
-  [[nodiscard]] std::map<std::string, std::vector<MailMarks>> take_doubts();
-  void note_mail(const std::string& id, bool is_there);
   [[nodiscard]] std::vector<Answer> take_answers();
   // The requests whose tasks the trunk is to run itself, each with the reason.
   [[nodiscard]] std::map<std::uint64_t, std::string> take_handed_back();
@@ -129,11 +124,9 @@ class GroupPlan {
   };
   struct Group {
     enum class Stage : std::uint8_t { waiting, running, fetching, done };
-    enum class Mail : std::uint8_t { in_doubt, asked, sound };
 
     GroupOrder order;
     Stage stage = Stage::waiting;
-    Mail mail = Mail::in_doubt;
     Names told;  // who has its order
     Names last_machines;
     Instant began;

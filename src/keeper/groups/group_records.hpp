@@ -1,11 +1,11 @@
 // What a job's dispatcher and the machines of its crew tell each other; see docs/groups.md.
 //
 // As with the board, each side sends the whole of what it wants or knows. None of it is in the catalog: a
-// group's result depends only on its bundles and mail, so any run of it will do, whoever ordered it.
+// group's result depends only on its bundles and mail, so any run of it will do, whoever ordered it. None
+// of it outlives its timeline, except what is noted beside a checkpoint.
 #pragma once
 
 #include "control/records.hpp"
-#include "folder/mail_marks.hpp"
 
 namespace troth::keeper {
 
@@ -37,12 +37,11 @@ struct GroupOrder {
   std::set<std::uint32_t> killing_kinds;  // as in a Launch, besides the trunk's
   bool is_finished = false;               // its one machine then only keeps `result`
   Blob result;
-  std::vector<MailMarks> marks;  // of `result`, from each machine that had any
-  bool is_fetched = false;       // the dispatcher has `result` too
-  bool is_given = false;         // to the trunk, in time for any final cut
+  bool is_fetched = false;  // the dispatcher has `result` too
+  bool is_given = false;    // to the trunk, in time for any final cut
 };
 TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, saved_tasks, layout, signal,
-           is_finished, result, marks, is_fetched, is_given, killing_kinds)
+           is_finished, result, is_fetched, is_given, killing_kinds)
 
 // A machine runs one group of a job at a time.
 struct HandReport {
@@ -50,9 +49,8 @@ struct HandReport {
   std::string failure_domain;
   Share share;
   Tally tally;
-  MailMarks marks;
   std::vector<GroupOrder> orders;  // only in the first on a link: those that it has from earlier ones
 };
-TROTH_JSON(HandReport, workers, failure_domain, share, tally, marks, orders)
+TROTH_JSON(HandReport, workers, failure_domain, share, tally, orders)
 
 }  // namespace troth::keeper

@@ -199,6 +199,7 @@ void Hand::begin(const Names& bundles) {
               .restore = group.signal.committed,
               .killing_kinds = std::move(latest.killing_kinds),
               .job_width = static_cast<std::uint32_t>(around_.crew_size() / group.machines.size()),
+              .moment = latest.moment,
               .bundles = bundles,
               .bytes_taken = around_.trunk_bytes(),
               .relay = uplink_.foreman()};
@@ -283,7 +284,6 @@ void Hand::send_report(bool is_routine) {
     report.share.figures = share_.figures;
     if (share_.verdict.trouble != Trouble::none) report.share.verdict = share_.verdict;
     report.tally = attempt_->tally();
-    report.marks = attempt_->seen_mail().marks();
   }
   const bool is_first = !std::exchange(has_told_orders_, true);
   if (is_first) {

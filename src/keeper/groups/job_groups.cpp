@@ -38,7 +38,7 @@ void JobGroups::follow_board() {
   if (!hand_ && !dispatcher_) return;
   Order now = order();
   const std::optional<Crew> machines = crew(now);
-  const bool has_groups = now.is_trunk && now.life == life_;
+  const bool has_groups = now.is_trunk && now.life_in_timeline() == life_;
   if (hand_ && (!has_groups || (machines && !machines->boots.contains(machine_.self.name)))) {
     hand_.reset();
     on_share_();
@@ -76,7 +76,7 @@ void JobGroups::on_requests(const Json& message, const fs::path& folder) {
   const std::string& identity = trunk_()->share().identity;
   if (!dispatcher_ || dispatcher_->identity() != identity) {
     const Order now = order();
-    life_ = now.life;
+    life_ = now.life_in_timeline();
     led_attempt_ = now.attempt;
     dispatcher_.reset();
     dispatcher_ = std::make_unique<Dispatcher>(machine_, now, identity, addresses(), trunk_);
@@ -100,7 +100,7 @@ void JobGroups::inherit_groups() {
     for (const Action& take : *held) take();
   });
   in_background([&machine = machine_,
-                 request = Json{{"job", job_}, {"life", life_}, {"checkpoint", Checkpoint()}}, then] {
+                 request = Json{{"job", job_}, {"life", order().life}, {"checkpoint", Checkpoint()}}, then] {
     std::vector<GroupCopy> copies;
     run_logged([&] {
       if (const Json answer = ask_coordinator(machine, "locate", request); !answer.is_null())
@@ -113,10 +113,10 @@ void JobGroups::inherit_groups() {
 bool JobGroups::admit(const std::shared_ptr<Connection>& dispatcher, const Json& request) {
   const Order now = order();
   const std::optional<Crew> machines = crew(now);
-  if (request.at("life") != now.life || request.at("seat").at("boot") != machine_.self.boot ||
+  if (request.at("life") != now.life_in_timeline() || request.at("seat").at("boot") != machine_.self.boot ||
       !now.is_trunk || now.is_abridged() || !machines || !machines->boots.contains(machine_.self.name))
     return false;
-  life_ = now.life;
+  life_ = now.life_in_timeline();
   if (!hand_) {
     const auto trunk_bytes = [this] { return trunk_() != nullptr ? trunk_()->tally().memory_bytes : 0; };
     const auto holders = [this] {

@@ -54,7 +54,7 @@ class JobGroups {
   const std::string job_;
   const std::function<Attempt*()> trunk_;
   const Action on_share_;
-  std::string life_;
+  std::string life_;               // in its timeline, of the hand and the dispatcher
   std::uint32_t led_attempt_ = 0;  // the trunk's latest whose root is known to be here
   std::unique_ptr<Hand> hand_;
   std::unique_ptr<Dispatcher> dispatcher_;

@@ -279,6 +279,7 @@ bool Election::read_leader() {
   // A site's etcd goes on answering a keeper that the cluster has locked out.
   machine_.locked_out = machine_.uses_site_etcd() && leader.generation > machine_.generation;
   leader_version_ = lookup.record.version;
+  moment_ = leader_version_ == catalog::absent ? Moment{security::random_hex(8)} : leader.moment;
   return true;
 }
 
@@ -505,12 +506,15 @@ void Election::stand() {
       has_won ? leader_.term
               : std::max(leader_.term, machine_.loop.ask([&] { return tree_.version().term; })) + 1;
   const Member& self = machine_.self;
-  catalog::Record record{leader_key, to_text(Leader{.term = term,
-                                                    .machine = self.name,
-                                                    .boot = self.boot,
-                                                    .address = self.address,
-                                                    .generation = machine_.generation})};
-  const auto claim = [&] { return catalog_.store().put(leader_key, record.value, leader_version_, 2s); };
+  const auto own_record = [&] {
+    return to_text(Leader{.term = term,
+                          .machine = self.name,
+                          .boot = self.boot,
+                          .address = self.address,
+                          .generation = machine_.generation,
+                          .moment = moment_});
+  };
+  const auto claim = [&] { return catalog_.store().put(leader_key, own_record(), leader_version_, 2s); };
   catalog::Outcome outcome = has_won ? catalog::Outcome{Status::ok, leader_version_} : claim();
   // Each of the coordinator's writes changes the version of its record.
   for (unsigned tries = 1; outcome.status == Status::conflict && tries < max_claims; ++tries) {
@@ -524,12 +528,14 @@ void Election::stand() {
   // The fault that made the coordinator unfit may well keep the catalog from answering at once.
   if (outcome.status == Status::ok || failures_ >= max_overthrows) overthrow_ = false;
   if (outcome.status != Status::ok) return;
-  record.version = outcome.version;
+  const catalog::Record record{leader_key, own_record(), outcome.version};
   const catalog::Listing listing = catalog_.store().list("", listing_limit_);
   if (listing.status != Status::ok) {
     if (read_leader()) listing_limit_ *= 2;  // otherwise the fault was not its size
     return abstain("the catalog could not be read");
   }
+  // The catalog may have begun another timeline since the claim.
+  if (std::ranges::count(listing.records, record.value, &catalog::Record::value) == 0) return;
   log_line(fmt::format("coordinating, in term {}", term));
   catalog_.vouch_for(listing.records, [this, term] { return canvass(term); });
   const std::shared_ptr<void> ending(nullptr, [this](void*) { catalog_.vouch_for({}, nullptr); });

@@ -82,8 +82,9 @@ class Election {
   CoordinatorWatch watch_{machine_};
   Leader leader_;
   catalog::Version leader_version_ = catalog::absent;
-  std::uint64_t silent_term_ = 0;  // whose tree fell silent
-  unsigned failures_ = 0;          // in this term
+  Moment moment_{security::random_hex(8)};  // in that version
+  std::uint64_t silent_term_ = 0;           // whose tree fell silent
+  unsigned failures_ = 0;                   // in this term
   bool overthrow_ = false;
   std::uint64_t doubtful_term_ = 0;  // whose claim by this keeper may have been written
   Instant abstain_until_;

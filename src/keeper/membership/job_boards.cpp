@@ -34,6 +34,10 @@ void JobBoards::drop_unlisted(const Json& common_board, Stamp version, Names& ch
   });
 }
 
+void JobBoards::forget_versions() {
+  for (auto& [job, board] : boards_) board.version = {};
+}
+
 const Json* JobBoards::find(const std::string& job, const std::string& key) const {
   const auto board = boards_.find(job);
   if (board == boards_.end()) return nullptr;

@@ -2,7 +2,7 @@
 // learns just that the job is listed, and so keeps whatever checkpoint it has of it.
 //
 // Invariants:
-// 1. A job's entries never go back to an earlier state, by whichever way its news comes.
+// 1. Within a timeline, a job's entries never go back to an earlier state, by whichever way its news comes.
 // 2. They go when news says so, or when a common board that is no older than they are does not list that
 // life.
 #pragma once
@@ -29,6 +29,8 @@ class JobBoards {
   // Both add the keys that they change to `changed`.
   void apply(JobNews news, Stamp version, Names& changed);
   void drop_unlisted(const Json& common_board, Stamp version, Names& changed);
+  // Terms go back with the catalog, so any news of a new timeline is later than these.
+  void forget_versions();
 
   [[nodiscard]] const Json* find(const std::string& job, const std::string& key) const;
   [[nodiscard]] JobNews whole(const std::string& job) const;

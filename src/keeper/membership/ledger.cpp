@@ -20,6 +20,8 @@ struct Ledger::State {
 
   catalog::Store& store;
   catalog::Record leadership;
+  const Leader leader = Json::parse(leadership.value);
+  std::atomic<std::uint64_t> writes = leader.moment.writes;
   std::mutex mutex;
   Condition changed;
   std::deque<Pending> queue;
@@ -42,40 +44,39 @@ struct Ledger::State {
     return batch;
   }
 
-  // Whether the catalog is known to have those writes.
-  bool has(const std::vector<catalog::Write>& writes) {
-    return std::ranges::all_of(writes, [&](const catalog::Write& write) {
-      const catalog::Lookup found = store.get(write.key, 2s);
-      const bool is_there = found.record.version != catalog::absent;
-      return found.status == Status::ok &&
-             write.value == (is_there ? std::optional(found.record.value) : std::nullopt);
-    });
-  }
-
   // Returns false if another keeper has taken over.
   bool commit(Batch& batch) {
     catalog::Transaction transaction;
-    if (!batch.callbacks.empty()) batch.writes[leader_key] = leadership.value;
+    Leader next = leader;
+    next.moment.writes = writes + 1;
+    const std::string next_value = to_text(next);
+    const auto note_landed = [&](catalog::Version version) {
+      leadership = {leader_key, next_value, version};
+      ++writes;
+    };
+    if (!batch.callbacks.empty()) batch.writes[leader_key] = next_value;
     for (const auto& [key, value] : batch.writes) transaction.writes.push_back({key, value});
-    bool may_have_landed = false;
     for (asked_at = now(); !closed; sleep_for(10ms)) {
       if (!transaction.writes.empty()) {
         transaction.conditions = {{leader_key, leadership.version}};
         const catalog::Outcome outcome = store.commit(transaction, 2s);
         if (outcome.status == Status::ok) {
-          leadership.version = outcome.version;
+          note_landed(outcome.version);
           break;
         }
-        may_have_landed = may_have_landed || outcome.status == Status::unknown;
         if (outcome.status != Status::conflict) continue;
       }
       const catalog::Lookup lookup = store.get(leader_key, 2s);
       if (lookup.status != Status::ok) continue;
+      // If every write takes longer than a try, another would end in the same way.
+      if (lookup.record.value == next_value) {
+        note_landed(lookup.record.version);
+        break;
+      }
       // A lower version is from a snapshot, which lacks what this coordinator remembers.
       if (lookup.record.value != leadership.value || lookup.record.version < leadership.version) return false;
       leadership.version = lookup.record.version;
-      // If every write takes longer than a try, another would end in the same way.
-      if (transaction.writes.empty() || (may_have_landed && has(transaction.writes))) break;
+      if (transaction.writes.empty()) break;
     }
     asked_at = Instant::max();
     return !closed;
@@ -109,6 +110,8 @@ void Ledger::write(std::string key, std::optional<std::string> value, Action the
 }
 
 void Ledger::confirm(Action then) { write(leader_key, std::nullopt, std::move(then)); }
+
+Moment Ledger::moment() const { return {state_->leader.moment.timeline, state_->writes}; }
 
 Duration Ledger::stalled_for() const {
   const Instant present = now();

@@ -4,10 +4,12 @@
 // 1. Writes take effect in the order in which they were made, and are retried until they do.
 // 2. Each is conditional on the version of the leader's record, and raises it. So nothing that a deposed
 //    coordinator wrote can land, and neither can a late copy of one of its own retries.
+// 3. Each raises the Moment in that record too. So a catalog that lacks one deposes its writer.
 #pragma once
 
 #include "catalog/store.hpp"
 #include "control/loop.hpp"
+#include "control/records/board.hpp"
 
 namespace troth::keeper {
 
@@ -28,6 +30,8 @@ class Ledger {
   void write(std::string key, std::optional<std::string> value, Action then);
   // Runs `then` once this keeper is known to have been the coordinator after the call.
   void confirm(Action then);
+  // Of the latest write that is known to be durable.
+  [[nodiscard]] Moment moment() const;
   // For how long the catalog has not answered.
   [[nodiscard]] Duration stalled_for() const;
 

@@ -345,6 +345,7 @@ void Tree::set_deputies(const Names& machines) {
 void Tree::set_common(const std::string& key, Json value) {
   const Json* old = find(key);
   if (old != nullptr ? *old == value : value.is_null()) return;
+  if (key == timeline_key && !root_) job_boards_.forget_versions();
   if (key.starts_with(member_prefix))
     members_ = members_ + (old == nullptr ? 1 : 0) - (value.is_null() ? 1 : 0);
   if (value.is_null()) {

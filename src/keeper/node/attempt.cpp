@@ -64,15 +64,6 @@ bool outranks(const Verdict& verdict, const Verdict& other) {
          (other.trouble == Trouble::none || verdict.trouble < other.trouble);
 }
 
-void drop_parts_of_another_past(const Order& order, MailCarrier& carrier, std::vector<SavedPart>& parts) try {
-  const std::string sources = digest_of_sources(order.whereabouts);
-  std::erase_if(parts, [&](const SavedPart& part) {
-    return (!part.sources.empty() && part.sources != sources) || !carrier.catalog_has(part.marks());
-  });
-} catch (const std::exception&) {
-  parts.clear();
-}
-
 // What no second try on this machine can cure counts against the job, if it happens on the others too.
 Verdict verdict_on_start(const std::system_error& error) {
   const std::error_code code = error.code();
@@ -153,9 +144,6 @@ Attempt::Attempt(Machine& machine, Order order, std::size_t position, const Addr
     if (!working || prepared->verdict.trouble != Trouble::none) return then(prepared);
     in_background([&machine, order, suppliers, over, prepared, then] {
       fetch_files(machine, order.submission, suppliers, *over, *prepared);
-      MailCarrier carrier(machine, {.job = job_of(order.submission.id), .life = order.life, .over = over});
-      drop_parts_of_another_past(order, carrier, prepared->salvaged);
-      if (!order.bundles.empty()) drop_parts_of_another_past(order, carrier, prepared->parts);
       then(prepared);
     });
   });
@@ -196,11 +184,7 @@ void Attempt::follow_layout(const Json& packed) {
 }
 
 void Attempt::start_domains() {
-  for (const SavedPart& part : prepared_->salvaged) seen_mail_->include(part.marks());
-  // The catalog names the trunk's checkpoint, which may be from another job.
-  if (!order_.bundles.empty()) {
-    for (const SavedPart& part : prepared_->parts) seen_mail_->include(part.marks());
-  }
+  for (const SavedPart& part : prepared_->parts) latest_->include(part.moment);
   const auto launcher = std::make_shared<Launcher>(machine_, order_, layout_, prepared_);
   for (std::size_t local = 0; local < domains_.size(); ++local) start_domain(launcher, local);
 }
@@ -402,7 +386,7 @@ void Attempt::on_mail(const Domain& domain, const Json& message) {
   if (!mail_) {
     mail_.emplace(machine_,
                   MailCarrier::Charge{job_of(order_.submission.id), order_.life, share_.identity, prepared_,
-                                      over_, seen_mail_},
+                                      over_, latest_},
                   AttemptMail::Events{tell, std::bind_front(&Attempt::complain, this),
                                       std::bind_front(&Attempt::clear_to_leave, this)});
   }
@@ -507,7 +491,10 @@ void Attempt::on_done(const Json& message) {
     if (fs::file_size(text) <= max_inline_text_bytes) figures["result"] = checked_text(text, message);
     figures["result_text_blob"] = message.at("text_blob");
     figures["result_files"] = message.value("files", Json::array()).size();
-    MailCarrier carrier(machine, {.job = order.submission.id, .life = order.life, .over = over});
+    MailCarrier carrier(machine, {.job = order.submission.id,
+                                  .life = order.life,
+                                  .over = over,
+                                  .latest = std::make_shared<LatestMoment>(order.moment)});
     const ResultMail mail =
         order.has_mail || message.value("may_have_emitted", false) ? carrier.list_all() : ResultMail();
     const Blob result =
@@ -598,18 +585,16 @@ void Attempt::check_here(const AttemptAudit::Then& then) {
       if (answer.contains("silent")) return then(std::nullopt);
       std::ranges::move(answer.value("libraries", launch::LibraryCopies()), std::back_inserter(libraries));
     }
-    const Audited found{std::move(libraries), {seen_mail_->marks().sent}};
-    audit(Occasion::checkpoint, [=] { then(is_in_doubt() ? AttemptAudit::Outcome() : found); });
+    audit(Occasion::checkpoint, [=] { then(is_in_doubt() ? AttemptAudit::Outcome() : libraries); });
   };
   ask({{"libraries", true}, {"promises", Json::array()}}, usual_timeout, lifetime_.bind(on_answers));
 }
 
 void Attempt::clear_to_leave(std::function<void(const launch::LibraryCopies&)> then) {
-  audit_of_all_.await_all([this, then = std::move(then)](const Audited& all) {
-    if (const std::string conflict = launch::library_conflict(all.libraries); !conflict.empty())
+  audit_of_all_.await_all([this, then = std::move(then)](const launch::LibraryCopies& all) {
+    if (const std::string conflict = launch::library_conflict(all); !conflict.empty())
       return complain({Trouble::failed, conflict});
-    seen_mail_->note_others(all.messages);
-    if (!salvage_) then(all.libraries);
+    if (!salvage_) then(all);
   });
 }
 

@@ -54,7 +54,6 @@ class Attempt {
   }
 
   [[nodiscard]] const Share& share() const { return share_; }
-  [[nodiscard]] SeenMail& seen_mail() { return *seen_mail_; }
   [[nodiscard]] Tally tally() const;
   void add_to(Activity& activity) const;
 
@@ -134,7 +133,7 @@ class Attempt {
   Lifetime lifetime_;
   std::shared_ptr<std::atomic<bool>> over_ = std::make_shared<std::atomic<bool>>(false);
   std::optional<CheckpointCopier> copier_;
-  const std::shared_ptr<SeenMail> seen_mail_ = std::make_shared<SeenMail>();
+  const std::shared_ptr<LatestMoment> latest_ = std::make_shared<LatestMoment>(order_.moment);
   std::optional<AttemptMail> mail_;
   Sampler sampler_;
   SharedInputWatch shared_inputs_{machine_.loop, order_};

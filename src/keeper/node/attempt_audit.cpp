@@ -47,10 +47,10 @@ void AttemptAudit::Rounds::begin() {
   });
 }
 
-void AttemptAudit::await_all(std::function<void(const Audited&)> then) {
+void AttemptAudit::await_all(std::function<void(const launch::LibraryCopies&)> then) {
   all_.join([this, then = std::move(then)](const Outcome& outcome) {
-    Audited all = outcome.value();
-    add_libraries(all.libraries, order_.trunk_libraries);
+    launch::LibraryCopies all = outcome.value();
+    add_libraries(all, order_.trunk_libraries);
     then(all);
   });
 }
@@ -68,10 +68,7 @@ void AttemptAudit::check_subtree(const Then& then) {
   const Then gather = [then, left = std::make_shared<std::size_t>(1 + end - first),
                        all = std::make_shared<Outcome>(std::in_place)](const Outcome& part) {
     if (!part) all->reset();
-    if (part && *all) {
-      add_libraries((*all)->libraries, part->libraries);
-      (*all)->messages.insert(part->messages.begin(), part->messages.end());
-    }
+    if (part && *all) add_libraries(**all, *part);
     if (--*left == 0) then(*all);
   };
   for (std::size_t child = first; child < end; ++child) ask(child, gather);
@@ -83,7 +80,8 @@ void AttemptAudit::ask(std::size_t position, const Then& then) {
   lifetime_.offload(
       [caller = machine_.caller, address = address_of_(order_.machines[position]), token = order_.token] {
         const Json answer = caller.call(address, "audit", {{"token", token}});
-        return answer.contains("libraries") ? Outcome(answer.get<Audited>()) : std::nullopt;
+        return answer.contains("libraries") ? Outcome(answer["libraries"].get<launch::LibraryCopies>())
+                                            : std::nullopt;
       },
       then, [then](const std::string&) { then(std::nullopt); });
 }
@@ -98,7 +96,7 @@ Json AttemptAudit::serve(Machine& machine, const Json& request) {
         [promise = std::move(promise)](const Outcome& outcome) { promise->set_value(outcome); });
   });
   const Outcome outcome = future.get();  // which throws if the attempt ends first
-  return outcome ? Json(*outcome) : Json::object();
+  return outcome ? Json{{"libraries", *outcome}} : Json::object();
 }
 
 }  // namespace troth::keeper

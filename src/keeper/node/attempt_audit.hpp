@@ -4,24 +4,15 @@
 // round. For the loop's thread only.
 #pragma once
 
-#include <set>
-
-#include "folder/mail_marks.hpp"
 #include "keeper/machine.hpp"
 #include "launch/library_copies.hpp"
 
 namespace troth::keeper {
 
-struct Audited {
-  launch::LibraryCopies libraries{};
-  std::set<LetterMark> messages{};  // that each machine has been told of
-};
-TROTH_JSON(Audited, libraries, messages)
-
 class AttemptAudit {
  public:
   // None if some machine is not sound, or has not answered.
-  using Outcome = std::optional<Audited>;
+  using Outcome = std::optional<launch::LibraryCopies>;
   using Then = std::function<void(const Outcome&)>;
   using Check = std::function<void(const Then&)>;
 
@@ -36,10 +27,10 @@ class AttemptAudit {
 
   // Calls back, in order, once all the machines have passed an audit that began after this call. A machine
   // that fails one has the attempt stopped.
-  void await_all(std::function<void(const Audited&)> then);
+  void await_all(std::function<void(const launch::LibraryCopies&)> then);
 
   // From a server thread: the request "audit" {token}, for this machine and those below it. The answer is
-  // an Audited if all have passed.
+  // {libraries} if all have passed.
   [[nodiscard]] static Json serve(Machine& machine, const Json& request);
 
  private:

@@ -63,12 +63,9 @@ SavedPart Attempt::part_of(const Domain& domain, const Json& message) const {
                  .token = order_.token,
                  .machine = machine_.self.name,
                  .manifest = message.at("manifest"),
-                 .memory_bytes = message.value("memory_bytes", std::uint64_t{0})};
+                 .memory_bytes = message.value("memory_bytes", std::uint64_t{0}),
+                 .moment = latest_->get()};
   for (const Json& name : message.at("files")) part.files[name] = 0;
-  const MailMarks marks = seen_mail_->marks();
-  part.messages = marks.sent;
-  part.emitted = marks.emitted;
-  part.sources = digest_of_sources(order_.whereabouts);
   return part;
 }
 

@@ -70,11 +70,9 @@ void AttemptMail::watch() {
 void AttemptMail::on_messages(const Json& answer) {
   for (const Letter& letter : answer.at("letters").get<std::vector<Letter>>()) {
     sent_[letter.name] = letter;
-    mark_ = extend_mark(mark_, letter.blob);
     while (const auto asked = unsent_.extract(letter.name))
       fetches_.emplace_back(asked.mapped()).letter = letter;
   }
-  seen_->include({.sent = mark_});
   std::erase_if(untold_, [this](const Errand& each) { return sent_.contains(each.letter.name); });
   if (answer.at("count") <= sent_.size()) tell("mail_unsent", std::exchange(untold_, {}));
   is_watching_ = false;

@@ -16,8 +16,7 @@ class AttemptMail {
 
   // Requires: it is destroyed no later than the charge is over.
   AttemptMail(Machine& machine, MailCarrier::Charge charge, Events events)
-      : seen_(charge.seen),
-        carrier_(std::make_shared<MailCarrier>(machine, std::move(charge))),
+      : carrier_(std::make_shared<MailCarrier>(machine, std::move(charge))),
         events_(std::move(events)),
         lifetime_(machine.loop) {}
 
@@ -33,14 +32,12 @@ class AttemptMail {
   void on_messages(const Json& answer);
   void tell(const char* type, const std::vector<Errand>& errands) const;
 
-  const std::shared_ptr<SeenMail> seen_;
   const std::shared_ptr<MailCarrier> carrier_;
   const Events events_;
   Lifetime lifetime_;
   std::deque<Errand> files_;
   std::deque<Errand> fetches_;
   std::map<std::string, Letter> sent_;
-  LetterMark mark_;  // of those
   std::multimap<std::string, Errand> unsent_;
   std::vector<Errand> untold_;  // those of them that have not been told so
   std::string delay_;           // of the files

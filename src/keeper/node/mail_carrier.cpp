@@ -13,13 +13,10 @@ constexpr std::chrono::milliseconds mail_retry_pause{100};
 
 }  // namespace
 
-Json question_about(const std::vector<MailMarks>& marks) {
-  return {{"emitted", false}, {"name", ""}, {"at_once", true}, {"marks", marks}};
-}
-
 // This keeper is asked first, and after any trouble, since it names the coordinator.
 std::optional<Json> MailCarrier::ask_coordinator(const std::string& type, Json request) {
-  request.update({{"job", charge_.job}, {"life", charge_.life}});
+  request.update(
+      {{"job", charge_.job}, {"life", charge_.life}, {"timeline", charge_.latest->get().timeline}});
   while (!*charge_.over) {
     std::unique_lock lock(mutex_);
     const std::string address = coordinator_.empty() ? machine_.self.address : coordinator_;
@@ -27,8 +24,10 @@ std::optional<Json> MailCarrier::ask_coordinator(const std::string& type, Json r
     std::string next;
     try {
       Json answer = machine_.caller.call(address, type, request, coordinator_patience);
-      if (!answer.contains("redirect") && !answer.contains("again") && !answer.contains("try_others"))
+      if (!answer.contains("redirect") && !answer.contains("again") && !answer.contains("try_others")) {
+        charge_.latest->include(answer.value("moment", Moment()));
         return answer;
+      }
       if (address == machine_.self.address) next = answer.value("redirect", "");
     } catch (const std::runtime_error&) {
       next.clear();
@@ -38,14 +37,6 @@ std::optional<Json> MailCarrier::ask_coordinator(const std::string& type, Json r
     coordinator_ = next;
   }
   return std::nullopt;
-}
-
-std::optional<Json> MailCarrier::ask_in_own_past(const std::string& type, Json request) {
-  request["marks"] = charge_.seen->with_others();
-  std::optional<Json> answer = ask_coordinator(type, std::move(request));
-  if (answer && answer->contains("other_past"))
-    throw std::runtime_error("the catalog has lost a message or an emitted file that the attempt rests on");
-  return answer;
 }
 
 fs::path MailCarrier::envelope_of(const Errand& errand) const {
@@ -68,7 +59,7 @@ Verdict MailCarrier::emit(std::vector<Errand> files, const std::function<void(st
   const Json request{
       {"emitted", true}, {"letters", letters}, {"from", machine_.self.name}, {"identity", charge_.identity}};
   std::optional<Json> answer;
-  while ((answer = ask_in_own_past("post", request)) && !answer->contains("kept")) {
+  while ((answer = ask_coordinator("post", request)) && !answer->contains("kept")) {
     if (answer->contains("objection")) return {Trouble::failed, answer->at("objection")};
     on_wait(answer->value("waiting", ""));
     if (!answer->contains("missing")) continue;
@@ -77,7 +68,6 @@ Verdict MailCarrier::emit(std::vector<Errand> files, const std::function<void(st
       if (!machine_.blobs.find(letters[index].blob)) (void)take_into_cache(files[index]);
     }
   }
-  if (answer) charge_.seen->include(answer->value("marks", MailMarks()));
   for (const Letter& letter : letters) machine_.blobs.drop_cached(letter.blob);
   for (const Errand& file : files) discard(envelope_of(file));
   return {};
@@ -111,7 +101,7 @@ Verdict MailCarrier::fetch(Errand message) try {
   for (bool is_fresh = false; !fill_envelope(message); is_fresh = true) {
     if (is_fresh && message.letter.may_be_lost) return {Trouble::failed, lost_letter_error(false, name)};
     if (is_fresh) std::this_thread::sleep_for(mail_retry_pause);
-    const std::optional<Json> answer = ask_in_own_past("letters", {{"emitted", false}, {"name", name}});
+    const std::optional<Json> answer = ask_coordinator("letters", {{"emitted", false}, {"name", name}});
     if (!answer) break;
     message.letter = answer->at("letters").at(0);
   }
@@ -121,14 +111,7 @@ Verdict MailCarrier::fetch(Errand message) try {
 }
 
 std::optional<Json> MailCarrier::await_messages(std::size_t seen) {
-  return ask_in_own_past("letters", {{"emitted", false}, {"after", seen}});
-}
-
-bool MailCarrier::catalog_has(const MailMarks& marks) {
-  if (marks.empty()) return true;
-  const std::optional<Json> answer = ask_coordinator("letters", question_about({marks}));
-  if (!answer) throw std::runtime_error("the attempt is over");
-  return !answer->contains("other_past");
+  return ask_coordinator("letters", {{"emitted", false}, {"after", seen}});
 }
 
 ResultMail MailCarrier::list_all() {

@@ -3,11 +3,9 @@
 #pragma once
 
 #include <mutex>
-#include <set>
 #include <vector>
 
 #include "folder/letter.hpp"
-#include "folder/mail_marks.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/node/launcher.hpp"
 
@@ -20,37 +18,25 @@ struct Errand {
   Letter letter;
 };
 
-// The marks of all that an attempt has restored, been told or emitted on this machine. For any thread.
-class SeenMail {
+// Of all that an attempt has been ordered, has restored or has been told on this machine. For any thread.
+class LatestMoment {
  public:
-  void include(const MailMarks& more) {
+  explicit LatestMoment(Moment of_order) : moment_(std::move(of_order)) {}
+
+  // One of another timeline is before the order's.
+  void include(const Moment& other) {
     const std::lock_guard lock(mutex_);
-    marks_.include(more);
+    if (other.timeline == moment_.timeline) moment_.writes = std::max(moment_.writes, other.writes);
   }
-  [[nodiscard]] MailMarks marks() const {
+  [[nodiscard]] Moment get() const {
     const std::lock_guard lock(mutex_);
-    return marks_;
-  }
-  // Those of the attempt's other machines, which may have computed what this one emits.
-  void note_others(const std::set<LetterMark>& messages) {
-    const std::lock_guard lock(mutex_);
-    others_ = messages;
-  }
-  [[nodiscard]] std::vector<MailMarks> with_others() const {
-    const std::lock_guard lock(mutex_);
-    std::vector<MailMarks> all{marks_};
-    for (const LetterMark& messages : others_) all.push_back({.sent = messages});
-    return all;
+    return moment_;
   }
 
  private:
   mutable std::mutex mutex_;
-  MailMarks marks_;
-  std::set<LetterMark> others_;
+  Moment moment_;
 };
-
-// A "letters" request that asks only whether the catalog has those.
-[[nodiscard]] Json question_about(const std::vector<MailMarks>& marks);
 
 class MailCarrier {
  public:
@@ -60,7 +46,7 @@ class MailCarrier {
     std::string identity;                // of the nodes
     std::shared_ptr<Prepared> prepared;  // has their folder
     std::shared_ptr<const std::atomic<bool>> over;
-    std::shared_ptr<SeenMail> seen = std::make_shared<SeenMail>();  // a call fails if the catalog lacks it
+    std::shared_ptr<LatestMoment> latest;
   };
 
   MailCarrier(Machine& machine, Charge charge) : machine_(machine), charge_(std::move(charge)) {}
@@ -71,14 +57,11 @@ class MailCarrier {
   // The coordinator's answer for the messages after the first `seen`. None once the attempt is over.
   // May throw.
   [[nodiscard]] std::optional<Json> await_messages(std::size_t seen);
-  // These two are of all the job's attempts, and throw once this one is over.
-  [[nodiscard]] bool catalog_has(const MailMarks& marks);
+  // Of all the job's attempts. Throws once this one is over.
   [[nodiscard]] ResultMail list_all();
 
  private:
   [[nodiscard]] std::optional<Json> ask_coordinator(const std::string& type, Json request);
-  // The same, but throws if the catalog lacks what the attempt has seen.
-  [[nodiscard]] std::optional<Json> ask_in_own_past(const std::string& type, Json request);
   [[nodiscard]] fs::path envelope_of(const Errand& errand) const;
   [[nodiscard]] Blob take_into_cache(const Errand& file) const;
   [[nodiscard]] bool fill_envelope(const Errand& message) const;

@@ -68,9 +68,10 @@ class IterationTest(FoundCase):
         self.back_up("m0", "m1", "m2")
         self.troth("up")
         self.troth("resume", "a")
-        self.files = self.enterContext(troth.Cluster.join(self.dir, command=BIN / "troth")).job("a").emitted()
+        self.cluster = self.enterContext(troth.Cluster.join(self.dir, command=BIN / "troth"))
+        self.files = self.cluster.job("a").emitted()
 
-    def test_python_gives_each_file_once_although_their_order_changes(self) -> None:
+    def test_python_fails_by_name_and_then_gives_each_file_once(self) -> None:
         self.begin_to_read(PEN_PAL.with_name("courier"), "script", "go", "z=1", "more", "y=2", "x=3")
         self.send("a", "go", b"")
         self.assertEqual(next(self.files).name, "z")
@@ -79,7 +80,8 @@ class IterationTest(FoundCase):
         self.restore(*self.catalogs)
         self.lose_programs()
         self.troth("up")
-        self.assertEqual(sorted(file.name for file in self.files), ["x", "y"])
+        self.assertRaisesRegex(troth.Error, "the catalog has gone back", list, self.files)
+        self.assertEqual(sorted(file.name for file in self.cluster.job("a").emitted()), ["x", "y", "z"])
 
     def test_python_puts_together_no_two_pasts(self) -> None:
         self.begin_to_read(PEN_PAL, "echo")
@@ -88,4 +90,4 @@ class IterationTest(FoundCase):
         self.copy_backup_over()
         self.troth("resume", "a")
         self.converse(b"tuesday", b"wednesday", b"")
-        self.assertRaisesRegex(troth.Error, "out-0 now has other bytes", list, self.files)
+        self.assertRaisesRegex(troth.Error, "the catalog has gone back", list, self.files)

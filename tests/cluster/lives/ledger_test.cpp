@@ -35,7 +35,7 @@ TEST(Ledger, GoesOnWhenEveryWriteOutlastsItsTry) {
   // The ledger's thread may outlive the test.
   static auto* const store = new LateStore;
   static auto* const loop = new Loop;
-  (void)store->put(leader_key, "this keeper", catalog::absent, 1s);
+  (void)store->put(leader_key, to_text(Leader()), catalog::absent, 1s);
   Ledger ledger(*loop, *store, store->get(leader_key, 1s).record, [] { FAIL() << "it was deposed"; });
   bool written = false;
   ledger.write("job/a", "queued", [&] {

@@ -73,7 +73,8 @@ Order Job::whole_order() const {
           .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
           .killing_kinds = record_.child_deaths.killing_kinds,
-          .is_trunk = allows_groups()};
+          .is_trunk = allows_groups(),
+          .moment = leadership_.ledger.moment()};
 }
 
 void Job::begin_attempt(Placement::Choice choice) {

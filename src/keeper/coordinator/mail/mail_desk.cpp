@@ -61,9 +61,8 @@ void MailDesk::take(Job& job, const Json& request, Answer answer) {
   if (const std::string follows = request.value("follows", "");
       !follows.empty() && follows != job.record().submission.origins.value("follows", ""))
     return answer({{"objection", "the job has ended"}});
-  for (const MailMarks& marks : request.value("marks", std::vector<MailMarks>())) {
-    if (!job.mailbox().has(marks)) return answer({{"other_past", true}});
-  }
+  if (request.contains("timeline") && request["timeline"] != leadership_.ledger.moment().timeline)
+    return answer({{"again", "the attempt is of another timeline"}});
   Asker asker{.job = job.record().submission.id,
               .life = job.record().life,
               .until = now() + longest_mail_wait,
@@ -88,6 +87,7 @@ bool MailDesk::serve(const Asker& asker) const {
   if (!is_news && may_wait && now() < asker.until) return false;
   if (!is_news && leadership_.is_ailing())
     answer.update({{"waiting", "the catalog does not answer"}, {"try_others", true}});
+  answer["moment"] = leadership_.ledger.moment();
   asker.answer(std::move(answer));
   return true;
 }

@@ -91,21 +91,6 @@ std::vector<Letter> Mailbox::after(bool is_emitted, std::size_t seen) {
   return letters;
 }
 
-LetterMark Mailbox::mark_of(bool is_emitted, std::size_t most) {
-  Kind& letters = kind(is_emitted);
-  most = std::min(most, letters.recorded);
-  while (letters.marks.size() <= most) {
-    const auto [page, row] = letters.places[letters.marks.size() - 1];
-    letters.marks.push_back(extend_mark(letters.marks.back(), pages_[page].file.blobs[row]));
-  }
-  return letters.marks[most];
-}
-
-bool Mailbox::has(const MailMarks& marks) {
-  return mark_of(false, marks.sent.first) == marks.sent &&
-         mark_of(true, marks.emitted.first) == marks.emitted;
-}
-
 Json Mailbox::post(const Post& post, Door door) {
   const Kind& letters = kind(post.is_emitted);
   Post fresh{post.is_emitted, {}, post.from};
@@ -130,9 +115,7 @@ Json Mailbox::post(const Post& post, Door door) {
     }
   }
   if (all_kept && !doubt.is_null()) return doubt;
-  if (all_kept)
-    return {{"kept", true},
-            {"marks", MailMarks{.emitted = mark_of(true, post.is_emitted ? count(true) : 0)}}};
+  if (all_kept) return {{"kept", true}};
   if (door == Door::shut) return objection(fmt::format("job {} has ended", job_));
   if (door == Door::shut_for_now) return waiting_for("");
   Json standing = waiting_for("");

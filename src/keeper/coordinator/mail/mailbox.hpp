@@ -12,7 +12,6 @@
 #include <list>
 
 #include "folder/letter.hpp"
-#include "folder/mail_marks.hpp"
 #include "keeper/coordinator/files/kept_files.hpp"
 #include "keeper/coordinator/mail/mail_page.hpp"
 
@@ -35,7 +34,6 @@ class Mailbox {
   // These two give only what is recorded.
   [[nodiscard]] std::vector<Letter> named(bool is_emitted, const std::string& name);
   [[nodiscard]] std::vector<Letter> after(bool is_emitted, std::size_t seen);
-  [[nodiscard]] bool has(const MailMarks& marks);
 
   // Runs `then` once every letter that has been written so far counts as recorded.
   void after_writes(Action then);
@@ -59,7 +57,6 @@ class Mailbox {
     std::size_t recorded = 0;                        // the rest are being written
     std::map<std::string, std::uint32_t> positions;  // by name
     std::map<std::string, std::string> arriving;     // the batch that has each name
-    std::vector<LetterMark> marks{LetterMark()};     // by count, as far as they have been needed
   };
   // Letters that are being copied. It goes by the hash of the first.
   struct Batch {
@@ -78,8 +75,6 @@ class Mailbox {
   [[nodiscard]] const Kind& kind(bool is_emitted) const { return is_emitted ? emitted_ : sent_; }
   [[nodiscard]] BlobReplicator& replicator_of(std::uint32_t page);
   [[nodiscard]] Letter letter_at(bool is_emitted, std::size_t position);
-  // Of the first `most`, or of all that are recorded if those are fewer.
-  [[nodiscard]] LetterMark mark_of(bool is_emitted, std::size_t most);
   void index(Place place);
   // Returns null if the page has a copy of the letter, and otherwise how it stands.
   [[nodiscard]] Json keep_again(std::uint32_t page, const std::string& hash, const Post& post);
