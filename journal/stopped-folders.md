@@ -16,9 +16,12 @@
 | **Refuse the doubtful name, and always honour the hash** | Chosen. `ID@HASH` names bytes and not a job, so no news can make it wrong. Every refusal prints it. |
 
 A note of a deletion is now reported as a note. The emitted files that a result names are read with it, whatever the notes say.
-The reader of stopped catalogs went, with the comparison of letters and the two lists in the folders' notes that served it.
+The reader of stopped catalogs went, and so did the folders' list of results that were made again.
 
-**Cost.** One more command, with the printed name, for a result of 0.2.0 or earlier whose cluster has not run since, for a set-aside result whose job is unfinished again,
-and for one that was made again while a holder was away. A deleted result can be read by its hash for as long as a copy is on a disk, as it could with `cat`.
+**A wrong step.** The comparison with the letters was deleted too at first. But for a result that says it has no sources it is evidence and no guess, and a script that reads `ID@LIFE` after a restore then failed.
+So it is back. A result now always says whether it has sources, and one that does not say needs its hash.
+
+**Cost.** One more command, with the printed name, for a result of 0.2.0 or earlier whose cluster has not run since, and for an earlier release's set-aside result whose job is unfinished again.
+So there is for a client with no receipt, if a result was made again while a holder was away. A deleted result can be read by its hash for as long as a copy is on a disk, as it could with `cat`.
 
 **Tests.** tests/cluster/account/test_stopped_pasts.py, `test_a_cancel_hides_no_result_whose_holders_are_down`, and `test_a_result_from_before_deletions_were_noted_is_read_only_by_its_own_name`.

@@ -9,4 +9,3 @@
 - **Test.** tests/cluster/account/test_stopped_pasts.py.
 - **Cost.** Such a `result` reads the job's letters once more.
 - **A regression.** At first only a name with two contents counted against the result. A model testing this fix restored the earlier message's holders whole, and got the wrong past's answer.
-- **Later.** The comparison with the letters was [deleted](../stopped-folders.md), and the refusal gives `ID@HASH`.

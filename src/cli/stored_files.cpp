@@ -52,6 +52,13 @@ class StoredFiles {
     return all;
   }
 
+  [[nodiscard]] bool agree_with(const keeper::ResultMail& mail) const {
+    return std::ranges::all_of(contents(), [&](const auto& each) {
+      const auto& [letter, hashes] = each;
+      return hashes.size() == 1 && mail.agrees_with(letter.first, letter.second, hashes.front());
+    });
+  }
+
   // Returns how many it wrote.
   std::size_t write(const Hashes& hashes, const fs::path& out, keeper::Unpacked& result) const {
     std::size_t written = 0;
@@ -174,6 +181,13 @@ StoredFiles::Hashes files_of_earlier(const fs::path& dir, const StoredFiles& fil
 }
 
 }  // namespace
+
+bool has_one_past(const fs::path& dir, const fs::path& copy) {
+  const Json line = keeper::header_of_kept(copy);
+  // Only the catalog knows which results its sources have now.
+  return line.value("sources", "unknown").empty() && has_every_letter(dir) &&
+         StoredFiles(dir, copy.stem(), line.at("life")).agree_with(line.at("mail"));
+}
 
 std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::string& job,
                                                 const fs::path& out) {

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/receipts.hpp"
+#include "cli/stored_files.hpp"
 #include "control/records.hpp"
 #include "folder/blob_store.hpp"
 #include "folder/config.hpp"
@@ -105,7 +106,8 @@ std::string list_names(const std::map<fs::path, std::string>& results, const std
 struct Fates {
   std::set<fs::path> deleted;     // copies
   std::set<fs::path> superseded;  // copies that the id alone no longer means
-  std::set<fs::path> set_aside;   // those of them that ID@LIFE does not mean either
+  std::set<fs::path> set_aside;   // those of them that are listed as ID@HASH, or once were
+  std::set<fs::path> outlived;    // those of them whose jobs have ended in another way
   std::set<fs::path> standing;    // copies that name no life, and that their catalog had after its upgrade
   std::string receipt;            // unless that life is deleted
 };
@@ -130,6 +132,7 @@ Fates fates_of(const Found& found, std::string receipt) {
       if (!deleted.superseded_results.contains(hash) || (has_life && !held.contains({folder, hash})))
         continue;
       fates.set_aside.insert(file);
+      if (!deleted.awaited_results.contains(hash)) fates.outlived.insert(file);
       fates.superseded.insert(file);
     }
   }
@@ -177,7 +180,12 @@ void choose_result(Found& found, const fs::path& dir, const std::string& job) {
   if (is_plain && std::erase_if(copies, is_another) > 0 && !copies.empty())
     remark("troth: this is {}, the last that was submitted through this folder, among {}\n",
            list_names(copies, fates.set_aside), names);
-  std::erase_if(copies, [&](const auto& each) { return fates.set_aside.contains(each.first); });
+  // A result that is set aside remains its job's, until that job has gone another way.
+  std::erase_if(copies, [&](const auto& each) {
+    if (!fates.set_aside.contains(each.first)) return false;
+    const std::optional<fs::path> sound = sound_copy_of(found, each.first.filename());
+    return fates.outlived.contains(each.first) || !sound || !has_one_past(dir, *sound);
+  });
   if (copies.empty()) {
     throw std::runtime_error(fmt::format(
         "the cluster is not running, and {} knows no result of the last job named {}; one that is "

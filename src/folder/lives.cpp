@@ -101,7 +101,11 @@ void Deletions::add(const std::string& id, const std::string& life, const std::s
 void Deletions::hear(const Deletions& news) {
   lives.add(news.lives);
   superseded.add(news.superseded);
-  superseded_results.insert(news.superseded_results.begin(), news.superseded_results.end());
+  for (const std::string& hash : news.superseded_results) {
+    superseded_results.insert(hash);
+    awaited_results.erase(hash);
+  }
+  awaited_results.insert(news.awaited_results.begin(), news.awaited_results.end());
   for (const std::string& hash : news.old_results) {
     if (std::ranges::count(old_results, hash) == 0) old_results.push_back(hash);
   }

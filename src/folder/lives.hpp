@@ -46,6 +46,7 @@ struct Deletions {
   // hash.
   Lives superseded;
   std::set<std::string> superseded_results;
+  std::set<std::string> awaited_results;  // those of them whose own jobs are unfinished again
 
   // `result` is "" if the job has none. For what is set aside, `id` is its name, and `life` is "" if only
   // that result goes.
@@ -62,7 +63,7 @@ struct Deletions {
   [[nodiscard]] std::optional<bool> has_since(const std::string& id, std::uint64_t earlier) const;
 };
 TROTH_JSON(Deletions, lives, old_results, count, latest_ids, latest_lives, early_ids, early_results,
-           superseded, superseded_results)
+           superseded, superseded_results, awaited_results)
 
 // Earlier versions forgot the deletions of any older ones.
 inline constexpr std::ptrdiff_t reigns_in_one_record = 1024;

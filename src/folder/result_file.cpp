@@ -57,7 +57,7 @@ void pack_result(const Order& order, const Json& done, const fs::path& folder, c
               {"text_bytes", add(done.at("text_file"), done.at("text_blob"))},
               {"files", Json::array()}};
   header["inputs"] = list_inputs(order.submission);
-  if (!order.whereabouts.results.empty()) header["sources"] = digest_of_sources(order.whereabouts);
+  header["sources"] = digest_of_sources(order.whereabouts);
   if (!mail.emitted.empty()) header["files_emitted"] = mail.emitted.size();
   for (const Json& file : done.value("files", Json::array()))
     header["files"].push_back({{"name", file.at("name")}, {"bytes", add(file.at("path"), file.at("blob"))}});

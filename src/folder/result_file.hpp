@@ -3,7 +3,7 @@
 //   {"format": 1, "job": ID, "life": LIFE, "text_bytes": N, "files": [{"name": NAME, "bytes": N}, ...],
 //    "inputs": INPUTS, "files_emitted": N, "mail": {"emitted": {NAME: HASH, ...}, "sent": {...}}}
 //
-// A job that reads other jobs' results also has "sources", which is their digest.
+// "sources" is the digest of the other jobs' results that it reads, or "". Older results may not say.
 //
 // launch/file_names.hpp has the form of NAME, and job_inputs.hpp that of INPUTS, which older results lack,
 // as they do "mail". The count of emitted files is left out if it is 0. No key may sort before "files", by

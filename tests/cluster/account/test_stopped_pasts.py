@@ -5,6 +5,7 @@ import shutil
 from account.test_pasts import PastCase
 from harness import eventually
 from mail.test_mail import PEN_PAL
+from scripted_node import blob_of
 
 
 class StoppedPastTest(PastCase):
@@ -15,10 +16,26 @@ class StoppedPastTest(PastCase):
         self.assertEqual(self.troth("result", result, "--out", self.out), "1\n")
         self.assertEqual(self.written(), {"out-0": b"monday"})
 
-    def test_its_life_does_not_name_the_result_of_the_lost_past(self) -> None:
-        job, result = self.set_result_aside()
+    def test_an_earlier_releases_result_may_rest_on_another_job(self) -> None:
+        job = self.back_up_held_job()
+        self.converse(b"monday", b"")
+        digest = self.wait("a")["result_blob"]["hash"]
+        self.troth("down")
+        for copy in list(self.dir.glob(f"machines/*/kept/*/a.{digest}")):
+            earlier = copy.read_bytes().replace(b'"sources":"",', b"")
+            copy.unlink()
+            copy.with_name(f"a.{blob_of(earlier)['hash']}").write_bytes(earlier)
+        self.copy_backup_over()
+        eventually("its result is listed", lambda: self.await_entry()["state"] == "done")
+        result = self.await_entry()["name"]
         self.troth("down")
         self.assert_only_by_hash(result, "a", job)
+
+    def test_its_life_names_its_result_until_it_has_gone_another_way(self) -> None:
+        job, _ = self.set_result_aside()
+        self.troth("down")
+        self.assertEqual(self.troth("result", job, "--out", self.out), "1\n")
+        self.assertEqual(self.written(), {"out-0": b"monday"})
         self.troth("up")
         self.send("a", "in-0", b"tuesday")
         self.kill_machines("m0", "m1", "m2")
@@ -46,7 +63,7 @@ class StoppedPastTest(PastCase):
             self.converse(b"tuesday")
 
     def test_a_holder_that_was_away_does_not_hide_a_result_that_is_made_again(self) -> None:
-        job, result = self.set_result_aside()
+        job, _ = self.set_result_aside()
         entry = self.await_entry()
         away = entry["copies"][0]["machine"]
         eventually("it has heard", lambda: entry["result_blob"]["hash"] in (self.folder(away) / "deleted").read_text())
@@ -54,10 +71,6 @@ class StoppedPastTest(PastCase):
         self.troth("resume", "a")
         self.converse(b"monday", b"")
         self.wait("a")
-        self.troth("down")
-        self.assert_only_by_hash(result, "a", job)
-        self.troth("up")
-        self.await_a_release()
         self.troth("down")
         for name in ("a", job):
             self.assertEqual(self.troth("result", name, "--out", self.out), "1\n")

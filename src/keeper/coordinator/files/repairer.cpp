@@ -215,8 +215,17 @@ void Repairer::note_remade() {
   }
 }
 
+std::set<std::string> Repairer::awaited_results() const {
+  std::set<std::string> hashes;
+  for (const auto& [hash, stray] : pasts_) {
+    if (const Job* const job = job_of(stray); job != nullptr && !job->ended()) hashes.insert(hash);
+  }
+  return hashes;
+}
+
 std::uint64_t Repairer::count_fates() const {
-  return deleted_.count + superseded_.size() + superseded_results_.size() + remade_.size();
+  return deleted_.count + superseded_.size() + superseded_results_.size() + remade_.size() +
+         (2 * pasts_.size() - awaited_results().size());
 }
 
 bool Repairer::is_telling_fate_of(const Job& job) {
@@ -482,6 +491,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       Deletions gone = deleted_;
       for (const std::string& life : superseded_) gone.superseded.add(life);
       gone.superseded_results = superseded_results_;
+      gone.awaited_results = awaited_results();
       for (const std::string& hash : remade_) {
         gone.superseded_results.erase(hash);
         std::erase(gone.old_results, hash);

@@ -98,6 +98,7 @@ class Repairer {
   [[nodiscard]] bool has_successor(const Stray& stray) const;
   void note_superseded();
   void note_remade();
+  [[nodiscard]] std::set<std::string> awaited_results() const;
   // Grows with what every folder must know of jobs and results that no longer stand, or stand again.
   [[nodiscard]] std::uint64_t count_fates() const;
   void guard_set_aside();
