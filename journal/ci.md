@@ -48,6 +48,7 @@ Of 25 suites of faults, four at a time on four cores, 24 passed, with no report.
 - **`lives_evidence` lost a keeper to "invalid vptr".** That test leaves the keeper three descriptors, and UBSan needs a pipe to see whether memory can be read. A program of three lines gives the same report.
 
 CI runs 21 of the suites and two sets of `troth-chaos`, which took 1,213 s in all, two at a time. `lives_requests`, `lives_leftovers` and `account_moves` passed, and are left out for their 500 s.
+That set passed again with the keeper as it is now built. Four more sets of `troth-chaos` passed once: `quick`, `leaving`, `giving_way` and `groups`.
 The release stage gives up one of its 16 places, which the largest simulation used to fill with a busy core.
 
 ## The rest
