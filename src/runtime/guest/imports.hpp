@@ -19,7 +19,6 @@ void overwrite_function(void* function, void* replacement);
 // For `choose`. It keeps `function` for the replacement to call.
 template <class Function>
 void* in_place_of(Function*& kept, void* function, std::type_identity_t<Function>* replacement) {
-  if (function == reinterpret_cast<void*>(replacement)) return nullptr;  // by an earlier troth::run
   kept = reinterpret_cast<Function*>(function);
   return reinterpret_cast<void*>(replacement);
 }
