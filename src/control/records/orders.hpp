@@ -47,14 +47,13 @@ struct Order {
   Names holders;              // of the program and inputs
   Whereabouts whereabouts;
   Checkpoint restore;
-  std::vector<std::uint32_t> killing_kinds;  // as in a Launch
-  std::string stopped_because;               // between attempts, for each keeper's EventLog
-  bool gave_way = false;                     // that was no failure
-  bool is_trunk = false;                     // it may have groups
-  bool inherits_groups = false;              // as in a Launch
-  bool has_mail = false;                     // from before this attempt
-  std::uint32_t job_width = 1;               // as in a Launch
-  Moment moment;                             // at which it was given
+  std::string stopped_because;   // between attempts, for each keeper's EventLog
+  bool gave_way = false;         // that was no failure
+  bool is_trunk = false;         // it may have groups
+  bool inherits_groups = false;  // as in a Launch
+  bool has_mail = false;         // from before this attempt
+  std::uint32_t job_width = 1;   // as in a Launch
+  Moment moment;                 // at which it was given
   // These four are for a group, whose order each machine makes for itself.
   Names bundles;                          // as in a Launch
   std::uint64_t bytes_taken = 0;          // of the budget, by the trunk
@@ -67,8 +66,8 @@ struct Order {
   [[nodiscard]] std::string life_in_timeline() const { return life + '/' + moment.timeline; }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
-           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, killing_kinds,
-           inherits_groups, moment)
+           stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, inherits_groups,
+           moment)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

@@ -72,7 +72,6 @@ void GroupPlan::start(Group& group, Names& idle, std::size_t width, Instant now)
   if (const std::size_t wanted = std::exchange(group.grows_to, 0); wanted > 0)
     group.grew_in_vain = order.machines.size() < wanted ? wanted : 0;
   order.token = draw_();
-  order.killing_kinds = killing_kinds_;
   order.layout = nullptr;
   order.signal = {.attempt = order.signal.attempt + 1, .committed = order.signal.committed};
   if (order.signal.attempt == most_group_attempts) failure_ = "a group has had too many attempts";

@@ -258,7 +258,6 @@ class GroupPlan {
   std::ptrdiff_t failed_majority_ = 0;             // of the groups that have ended
   std::string failure_;
   StuckWatch stuck_;
-  std::set<std::uint32_t> killing_kinds_;  // that any group has found
   std::set<std::string> reported_tokens_;  // of the attempts that machines say they have
   std::set<std::string> dropped_tokens_;   // those of them whose groups are gone
   Tally past_;                             // of attempts that are over

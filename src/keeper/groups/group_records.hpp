@@ -34,14 +34,13 @@ struct GroupOrder {
   std::uint64_t saved_tasks = 0;  // about how many that has, or else the result
   Json layout;                    // packed; null until every machine has prepared
   Signal signal;
-  std::set<std::uint32_t> killing_kinds;  // as in a Launch, besides the trunk's
-  bool is_finished = false;               // its one machine then only keeps `result`
+  bool is_finished = false;  // its one machine then only keeps `result`
   Blob result;
   bool is_fetched = false;  // the dispatcher has `result` too
   bool is_given = false;    // to the trunk, in time for any final cut
 };
 TROTH_JSON(GroupOrder, id, bundles, identity, token, machines, partners, holders, saved_tasks, layout, signal,
-           is_finished, result, is_fetched, is_given, killing_kinds)
+           is_finished, result, is_fetched, is_given)
 
 // A machine runs one group of a job at a time.
 struct HandReport {

@@ -197,14 +197,12 @@ void Hand::begin(const Names& bundles) {
               .holders = std::move(latest.holders),
               .whereabouts = std::move(latest.whereabouts),
               .restore = group.signal.committed,
-              .killing_kinds = std::move(latest.killing_kinds),
               .job_width = static_cast<std::uint32_t>(around_.crew_size() / group.machines.size()),
               .moment = latest.moment,
               .bundles = bundles,
               .bytes_taken = around_.trunk_bytes(),
               .relay = uplink_.foreman()};
   order.submission.id = store_of(group.id);
-  std::ranges::copy(group.killing_kinds, std::back_inserter(order.killing_kinds));
   for (const Bundle& bundle : group.bundles)
     std::ranges::copy(bundle.libraries, std::back_inserter(order.trunk_libraries));
   const Action report = [this] { reporter_.request(); };

@@ -72,7 +72,6 @@ Order Job::whole_order() const {
           .narrowings = saved_.narrowings,
           .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
-          .killing_kinds = record_.child_deaths.killing_kinds,
           .is_trunk = allows_groups(),
           .moment = leadership_.ledger.moment()};
 }
