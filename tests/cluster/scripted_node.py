@@ -70,7 +70,7 @@ class Domain:
                     self.send("returned")
                     sys.exit(0)
                 if message["type"] != "ask":
-                    self.settled = message["epoch"]
+                    self.settled = message.get("epoch", self.settled)  # it does not heed a pause
                 elif self.machine != self.options.mute_machine:
                     self.send("answer", id=message["id"], **self.answer(message["what"]))
 
