@@ -52,8 +52,8 @@ What can be told is whether the user has asked again, and the rule settles that.
 - All nine ways to an old answer for a new command are closed, with the three needless refusals. The product loses 2,074 lines, and its tests 643.
 - Nothing is preloaded into a job's processes. A call that takes a path no longer costs five to fifteen system calls more.
 - A command that is typed or submitted again needs one more word.
-- The watcher caught many edits before a requeue, and now nothing does. That includes a script that rewrites a file between two runs under one name, and a library that a task first opened after the last checkpoint.
-  No task's result from that library is kept. A file that it emitted is, and the job fails by name if it emits other bytes under that name.
+- The watcher caught many edits before a requeue, and now nothing does. That includes a script that rewrites a file between two runs under one name.
+  A library that a task first opened after the last checkpoint is [compared if a file was emitted from it](bugs/emitted-with-another-library.md).
 
 ## A wrong guess
 

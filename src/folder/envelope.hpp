@@ -18,6 +18,11 @@ namespace troth::keeper {
   return checkpoint_dir / "emitters";
 }
 
+// It has the libraries that their tasks had opened, if there were any.
+[[nodiscard]] inline fs::path emitters_libraries_file(const fs::path& checkpoint_dir) {
+  return checkpoint_dir / "emitters-libraries";
+}
+
 // It has the name of each letter whose envelope has been left, and a null after each.
 [[nodiscard]] inline fs::path lasting_names(const fs::path& checkpoint_dir, bool is_emitted) {
   return lasting_envelopes(checkpoint_dir, is_emitted) += "-names";

@@ -2,8 +2,8 @@
 //
 // The coordinator takes two requests about them, each with "job", "life" and "emitted", which says which
 // kind. It answers when there is news, or else within a second, and the caller then asks again.
-//   post     {letters: [Letter], from, identity}  `from` is the machine that has their blobs, if any does.
-//            `identity` is that of the nodes that emitted them.
+//   post     {letters: [Letter], from, identity, libraries}  `from` has their blobs, if any machine does.
+//            The last two are of the nodes that emitted them.
 //            The answer is {kept}, {waiting: why} or {objection: why}; or {missing: machine}, to which the
 //            blobs are to be put.
 //   letters  {name} or {after: count}, and maybe {at_once}

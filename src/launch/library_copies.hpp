@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -18,11 +19,20 @@ struct LibraryCopy {
   std::string machine;        // one of those that opened it
   bool has_namesake = false;  // on one machine, which makes them two libraries and not two copies of one
 
+  bool operator==(const LibraryCopy&) const = default;
   [[nodiscard]] std::string name() const { return path.substr(path.rfind('/') + 1); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LibraryCopy, path, build, machine, has_namesake)
 
 using LibraryCopies = std::vector<LibraryCopy>;
+
+inline void add_libraries(LibraryCopies& all, const LibraryCopies& more) {
+  for (const LibraryCopy& copy : more) {
+    const auto known = std::ranges::find_if(
+        all, [&](const LibraryCopy& each) { return each.path == copy.path && each.build == copy.build; });
+    (known == all.end() ? all.emplace_back(copy) : *known).has_namesake |= copy.has_namesake;
+  }
+}
 
 // The job's error if two copies of a library differ, or else "".
 [[nodiscard]] inline std::string library_conflict(const LibraryCopies& copies) {

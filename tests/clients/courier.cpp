@@ -9,7 +9,8 @@
 //        courier script STEP...  takes the steps in turn, and returns the messages
 //
 // A step is NAME=TEXT to emit, NAME to receive, or NAME:TEXT for a file of the result. A TEXT
-// may be $VARIABLE.
+// may be $VARIABLE. The step @LIBRARY opens that, and emits "precise" if its third() is.
+#include <dlfcn.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -90,9 +91,17 @@ bool use_copy() {
   return write(copy_of_input, "printed", 7) > 0;
 }
 
+bool is_precise(const std::string& library) {
+  return reinterpret_cast<double (*)()>(dlsym(dlopen(library.c_str(), RTLD_NOW), "third"))() == 1.0 / 3;
+}
+
 troth::task<troth::report> follow_script(std::vector<std::string> steps) {
   troth::report report;
   for (const std::string& step : steps) {
+    if (step.starts_with('@')) {
+      if (is_precise(step.substr(1))) co_await troth::emit("precise", std::string());
+      continue;
+    }
     const std::size_t mark = step.find_first_of("=:");
     const std::string name = step.substr(0, mark);
     if (mark == std::string::npos) {

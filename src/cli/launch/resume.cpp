@@ -232,6 +232,18 @@ void require_requeue(std::map<fs::path, Abandoned>& abandoned) {
   }
 }
 
+// Gives `own` those that were open when the `earlier` runs emitted their files, and returns them.
+launch::LibraryCopies inherit_libraries(const std::vector<fs::path>& earlier, const fs::path& own) {
+  launch::LibraryCopies all;
+  for (const fs::path& run : earlier) {
+    const auto text =
+        has_work(run) ? keeper::read_if_present(keeper::emitters_libraries_file(run)) : std::nullopt;
+    if (text) launch::add_libraries(all, Json::parse(*text));
+  }
+  if (!all.empty()) replace_whole_file(keeper::emitters_libraries_file(own), keeper::to_text(all));
+  return all;
+}
+
 std::optional<Resumption> take_over(const fs::path& own, const std::string& job, bool continues) {
   // Slurm may start the next allocation while the last is still making its final cut.
   const auto drains = [](const fs::path& run) { return fs::exists(run / draining_file); };
@@ -245,6 +257,7 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job,
   const bool has_emitted = std::ranges::any_of(
       earlier, [](const fs::path& run) { return has_work(run) && fs::exists(keeper::emitters_file(run)); });
   if (has_emitted) replace_whole_file(keeper::emitters_file(own), identity);
+  const launch::LibraryCopies libraries = inherit_libraries(earlier, own);
   // The letters come first, so that a run with any part has them all. Only from the root can a lost one be
   // emitted again, or be sent with other bytes.
   for (const fs::path& run : inherit_letters(earlier, own)) {
@@ -270,8 +283,8 @@ std::optional<Resumption> take_over(const fs::path& own, const std::string& job,
     remark("troth: another run with this name still holds {}, so this one does not resume from there\n",
            run.string());
   }
-  if (found) return found->resumption;
-  return has_emitted ? std::optional(Resumption{.identity = identity}) : std::nullopt;
+  if (found) return Resumption{found->resumption.checkpoint, found->resumption.identity, libraries};
+  return has_emitted ? std::optional(Resumption{{}, identity, libraries}) : std::nullopt;
 }
 
 }  // namespace
@@ -367,6 +380,7 @@ void LastingCheckpoints::adopt(Parcel& parcel) {
     fs::remove(keeper::lasting_names(folder_, true));
     fs::remove_all(keeper::lasting_envelopes(folder_, true));
     fs::remove(keeper::emitters_file(folder_));
+    fs::remove(keeper::emitters_libraries_file(folder_));
   }
   replace_whole_file(folder_ / job_file, keeper::to_text(RunNote{submission.id, fingerprint_of(submission),
                                                                  SlurmStart::current()}));

@@ -53,6 +53,9 @@ struct JobRecord {
   Effort checkpoint_effort;
   std::uint32_t checkpoints = 0;
   std::string identity;  // of the nodes that made the checkpoint
+  // That tasks had opened when files were emitted. Those outlast their attempts, with or without a
+  // checkpoint.
+  launch::LibraryCopies emitters_libraries;
   std::map<std::string, std::uint32_t> crashes;
   std::uint32_t exits_since_checkpoint = 0;
   Names exit_sites;                 // the machines of the first of those, once for each
@@ -88,7 +91,7 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result,
            result_figures, start_seconds, figures, history, narrowings, groups, ungrouped, held, segments,
            protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
-           groups_saved, setback, lessons, child_deaths)
+           groups_saved, setback, lessons, child_deaths, emitters_libraries)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

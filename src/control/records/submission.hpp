@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/records/basics.hpp"
+#include "launch/library_copies.hpp"
 
 namespace troth::keeper {
 
@@ -55,8 +56,9 @@ TROTH_JSON(Checkpoint, attempt, epoch, parts, token)
 // A committed checkpoint, as another cluster needs it in order to go on with the job.
 struct Resumption {
   Checkpoint checkpoint;
-  std::string identity;  // of the nodes that made it
+  std::string identity;                        // of the nodes that made it
+  launch::LibraryCopies emitters_libraries{};  // as in a JobRecord
 };
-TROTH_JSON(Resumption, checkpoint, identity)
+TROTH_JSON(Resumption, checkpoint, identity, emitters_libraries)
 
 }  // namespace troth::keeper

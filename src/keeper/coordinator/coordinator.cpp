@@ -646,7 +646,8 @@ void Coordinator::submit(const Json& request, const Reply& reply) {
                                           .attempts = resumption.checkpoint.attempt,
                                           .timeline = timeline_.id,
                                           .checkpoint = resumption.checkpoint,
-                                          .identity = resumption.identity},
+                                          .identity = resumption.identity,
+                                          .emitters_libraries = resumption.emitters_libraries},
                                 false);
     queue_.add(*job);
     active_[sequence] = job.get();

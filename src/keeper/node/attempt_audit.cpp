@@ -7,15 +7,6 @@ namespace {
 constexpr std::size_t audit_fan_out = 8;
 constexpr std::chrono::milliseconds pause_between_audits{200};
 
-void add_libraries(launch::LibraryCopies& all, const launch::LibraryCopies& more) {
-  for (const launch::LibraryCopy& copy : more) {
-    const auto known = std::ranges::find_if(all, [&](const launch::LibraryCopy& each) {
-      return each.path == copy.path && each.build == copy.build;
-    });
-    (known == all.end() ? all.emplace_back(copy) : *known).has_namesake |= copy.has_namesake;
-  }
-}
-
 }  // namespace
 
 AttemptAudit::AttemptAudit(Machine& machine, const Order& order, std::size_t position,
@@ -50,7 +41,7 @@ void AttemptAudit::Rounds::begin() {
 void AttemptAudit::await_all(std::function<void(const launch::LibraryCopies&)> then) {
   all_.join([this, then = std::move(then)](const Outcome& outcome) {
     launch::LibraryCopies all = outcome.value();
-    add_libraries(all, order_.trunk_libraries);
+    launch::add_libraries(all, order_.trunk_libraries);
     then(all);
   });
 }
@@ -68,7 +59,7 @@ void AttemptAudit::check_subtree(const Then& then) {
   const Then gather = [then, left = std::make_shared<std::size_t>(1 + end - first),
                        all = std::make_shared<Outcome>(std::in_place)](const Outcome& part) {
     if (!part) all->reset();
-    if (part && *all) add_libraries(**all, *part);
+    if (part && *all) launch::add_libraries(**all, *part);
     if (--*left == 0) then(*all);
   };
   for (std::size_t child = first; child < end; ++child) ask(child, gather);

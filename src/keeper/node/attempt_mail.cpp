@@ -38,9 +38,11 @@ void AttemptMail::emit_next() {
   });
   const auto on_wait = lifetime_.bind([this](const std::string& why) { delay_ = why; });
   audit_began_ = now();
-  events_.clear_to_leave([this, batch, on_wait, then](const launch::LibraryCopies&) {
+  events_.clear_to_leave([this, batch, on_wait, then](const launch::LibraryCopies& libraries) {
     audit_began_.reset();
-    in_background([carrier = carrier_, batch, on_wait, then] { then(carrier->emit(batch, on_wait)); });
+    in_background([carrier = carrier_, batch, libraries, on_wait, then] {
+      then(carrier->emit(batch, libraries, on_wait));
+    });
   });
 }
 

@@ -53,11 +53,15 @@ Blob MailCarrier::take_into_cache(const Errand& file) const {
   });
 }
 
-Verdict MailCarrier::emit(std::vector<Errand> files, const std::function<void(std::string)>& on_wait) try {
+Verdict MailCarrier::emit(std::vector<Errand> files, const launch::LibraryCopies& libraries,
+                          const std::function<void(std::string)>& on_wait) try {
   std::vector<Letter> letters;
   for (const Errand& file : files) letters.push_back({file.letter.name, take_into_cache(file)});
-  const Json request{
-      {"emitted", true}, {"letters", letters}, {"from", machine_.self.name}, {"identity", charge_.identity}};
+  const Json request{{"emitted", true},
+                     {"letters", letters},
+                     {"from", machine_.self.name},
+                     {"identity", charge_.identity},
+                     {"libraries", libraries}};
   std::optional<Json> answer;
   while ((answer = ask_coordinator("post", request)) && !answer->contains("kept")) {
     if (answer->contains("objection")) return {Trouble::failed, answer->at("objection")};

@@ -52,7 +52,8 @@ class MailCarrier {
   MailCarrier(Machine& machine, Charge charge) : machine_(machine), charge_(std::move(charge)) {}
 
   // These two return what stood in the way, if anything did. `on_wait` is told why it takes long.
-  [[nodiscard]] Verdict emit(std::vector<Errand> files, const std::function<void(std::string)>& on_wait);
+  [[nodiscard]] Verdict emit(std::vector<Errand> files, const launch::LibraryCopies& libraries,
+                             const std::function<void(std::string)>& on_wait);
   [[nodiscard]] Verdict fetch(Errand message);
   // The coordinator's answer for the messages after the first `seen`. None once the attempt is over.
   // May throw.

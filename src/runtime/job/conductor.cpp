@@ -381,6 +381,7 @@ void Conductor::finish(const UnreadErrors& unread) {
                   dealings.operations,
                   dealings.evictions};
     groups_.add_to(totals);
+    totals.libraries = total.libraries;
     totals.may_have_emitted = !is_group() && (dealings.letters != 0 || groups_.has_offered());
     is_group() ? ending_.finish(totals, total.libraries) : writer_.finish(totals);
   });

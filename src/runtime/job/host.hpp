@@ -86,6 +86,7 @@ struct Totals {
   Evictions evictions;
   Segments segments{};
   bool may_have_emitted = false;  // during this attempt
+  OpenedLibraries libraries{};
 };
 
 struct SavedPart {

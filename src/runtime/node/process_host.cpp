@@ -330,6 +330,7 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
         {"files", files},
         {"spread", segment_.describe(totals.segments)},
         {"may_have_emitted", totals.may_have_emitted},
+        {"libraries", totals.libraries.list()},
         {"tasks", totals.tasks},
         {"restored_tasks", totals.restored_tasks},
         {"leaked_promises", totals.leaked_promises},

@@ -343,6 +343,15 @@ Mailbox& Job::mailbox() {
   return *mailbox_;
 }
 
+// Writes land in order, so the catalog has them before it has the file.
+std::string Job::note_emitters(const launch::LibraryCopies& libraries) {
+  launch::LibraryCopies all = record_.emitters_libraries;
+  launch::add_libraries(all, libraries);
+  std::string conflict = launch::library_conflict(all);
+  if (conflict.empty() && std::exchange(record_.emitters_libraries, all) != all) save();
+  return conflict;
+}
+
 void Job::repair() {
   if (mailbox_ && !deleting_) mailbox_->repair();
   if (is_dormant()) return guard_inputs();
@@ -365,6 +374,10 @@ bool Job::awaits_audits() {
 void Job::finish() {
   if (current_->is_in_main() && current_->gives_way(demand(), false)) return;
   if (awaits_audits()) return;
+  launch::LibraryCopies libraries = record_.emitters_libraries;
+  launch::add_libraries(libraries, current_->figures().value("libraries", launch::LibraryCopies()));
+  if (const std::string conflict = launch::library_conflict(libraries); !conflict.empty())
+    return fail(conflict);
   if (record_.result_figures.is_null()) {
     record_.result_figures = final_figures();
     save();
@@ -382,6 +395,7 @@ void Job::finish() {
 
 Json Job::final_figures() const {
   Json figures = current_->figures();
+  figures.erase("libraries");
   Usage usage = current_->run().usage();
   const auto restored = figures.value("restored_tasks", std::uint64_t{0});
   figures["groups"] = group_figures();

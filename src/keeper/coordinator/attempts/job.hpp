@@ -46,6 +46,8 @@ class Job {
     return mailbox_ ? mailbox_->count(emitted) : 0;
   }
   [[nodiscard]] bool takes_mail() const { return !has_ended(record_.state) && !found_; }
+  // Records that a file is about to be emitted with those libraries open. Returns the job's error, or "".
+  [[nodiscard]] std::string note_emitters(const launch::LibraryCopies& libraries);
   // Whether nodes of that build and arithmetic are the ones whose work counts.
   [[nodiscard]] bool has_identity(const std::string& identity) const {
     return identity == (current_ ? current_->identity() : record_.identity);

@@ -59,6 +59,7 @@ std::size_t LastingLetters::count_ready(const JobRecord& job, bool is_emitted,
     wake_();
   });
   in_background([&machine = machine_, id = job.submission.id, life = job.life, is_emitted, rest, then,
+                 libraries = job.emitters_libraries,
                  emitters = job.identity.empty() ? emitters_ : job.identity] {
     const fs::path run = machine.config.checkpoint_dir;
     Names left;
@@ -78,6 +79,9 @@ std::size_t LastingLetters::count_ready(const JobRecord& job, bool is_emitted,
       try_for(letter, [&] {
         if (is_emitted && !emitters.empty() && !fs::exists(emitters_file(run)))
           replace_whole_file(emitters_file(run), emitters);
+        if (is_emitted && !libraries.empty() &&
+            read_if_present(emitters_libraries_file(run)) != to_text(libraries))
+          replace_whole_file(emitters_libraries_file(run), to_text(libraries));
         leave_letter(machine, letter_line(id, life, is_emitted, letter.name), is_emitted, letter);
         left.push_back(letter.blob.hash);
         names += letter.name + '\0';

@@ -16,23 +16,28 @@ bool are_lasting(Job& job, const Mailbox::Post& post, LastingLetters& lasting) {
 }
 
 auto posting(const Json& request, LastingLetters& lasting) {
-  return
-      [&lasting,
-       post = Mailbox::Post{request.at("emitted"), request.at("letters"), request.value("from", "")},
-       identity = request.value("identity", ""), is_inherited = request.value("inherited", false)](Job& job) {
-        if (!is_inherited && !job.ended() &&
-            job.mailbox().count(false) < job.record().submission.origins.value("inherited_messages", 0U))
-          return std::pair(Json{{"waiting", "the job is being given its earlier messages"}}, false);
-        using Door = Mailbox::Door;
-        const bool admits = job.takes_mail() && (!post.is_emitted || job.has_identity(identity));
-        if (admits && post.is_emitted) lasting.note_emitters(identity);
-        const Json answer = job.mailbox().post(post, job.ended() ? Door::shut
-                                                     : admits    ? Door::open
-                                                                 : Door::shut_for_now);
-        if (answer.contains("kept") && !are_lasting(job, post, lasting))
-          return std::pair(Json{{"waiting", lasting.problem()}}, false);
-        return std::pair(answer, answer.contains("missing") || !answer.contains("waiting"));
-      };
+  return [&lasting,
+          post = Mailbox::Post{request.at("emitted"), request.at("letters"), request.value("from", "")},
+          identity = request.value("identity", ""),
+          libraries = request.value("libraries", launch::LibraryCopies()),
+          is_inherited = request.value("inherited", false)](Job& job) {
+    if (!is_inherited && !job.ended() &&
+        job.mailbox().count(false) < job.record().submission.origins.value("inherited_messages", 0U))
+      return std::pair(Json{{"waiting", "the job is being given its earlier messages"}}, false);
+    using Door = Mailbox::Door;
+    const bool admits = job.takes_mail() && (!post.is_emitted || job.has_identity(identity));
+    if (admits && post.is_emitted) {
+      lasting.note_emitters(identity);
+      if (const std::string conflict = job.note_emitters(libraries); !conflict.empty())
+        return std::pair(Json{{"objection", conflict}}, true);
+    }
+    const Json answer = job.mailbox().post(post, job.ended() ? Door::shut
+                                                 : admits    ? Door::open
+                                                             : Door::shut_for_now);
+    if (answer.contains("kept") && !are_lasting(job, post, lasting))
+      return std::pair(Json{{"waiting", lasting.problem()}}, false);
+    return std::pair(answer, answer.contains("missing") || !answer.contains("waiting"));
+  };
 }
 
 auto listing(const Json& request, LastingLetters& lasting) {
