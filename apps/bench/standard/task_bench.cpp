@@ -51,7 +51,7 @@ struct Graph {
       for (int column = 0; column < width_at(step); ++column) {
         std::vector<Value> values;
         for (const int other : inputs(step, column)) values.push_back(row[other]);
-        next.push_back(make(step, column, std::move(values)));
+        next.push_back(make(step, column, values));
       }
       if (pattern == Pattern::tree && step > 0)
         unread.insert(unread.end(), row.begin() + (width_at(step) + 1) / 2, row.end());
@@ -76,11 +76,11 @@ Word cell(double us, int step, int column, const std::vector<Word>& inputs) {
 troth::task<Timing> run_graph(Graph graph, bool placed) {
   long tasks = 0;
   const double start = now_us();
-  const auto unread = graph.unfold<future<Word>>([&](int step, int column, std::vector<future<Word>> inputs) {
+  const auto unread = graph.unfold<future<Word>>([&](int step, int column, const auto& inputs) {
     troth::hints hints;
     if (placed) hints.place = troth::on_machine(Word{troth::machines()} * column / graph.width);
     ++tasks;
-    return spawn<cell>(hints, graph.task_us, step, column, std::move(inputs));
+    return spawn<cell>(hints, graph.task_us, step, column, inputs);
   });
   const Word answer = co_await spawn<output_of>(0, 0, unread);
   const double elapsed_us = now_us() - start;

@@ -111,7 +111,7 @@ future<Count> visit(Node node) {
   std::vector<future<Count>> parts(node.children());
   if (parts.empty()) return troth::ready(Count{1, 1, node.depth});
   for (std::uint32_t index = 0; index < parts.size(); ++index) parts[index] = spawn<visit>(node.child(index));
-  return spawn<total>(Count{1, 0, node.depth}, std::move(parts));
+  return spawn<total>(Count{1, 0, node.depth}, parts);
 }
 
 // What is left after `chunk` nodes is dealt to two tasks.
@@ -125,7 +125,7 @@ future<Count> visit_chunk(std::vector<Node> stack, int chunk) {
   for (std::vector<Node>& half : halves) {
     if (!half.empty()) parts.push_back(spawn<visit_chunk>(std::move(half), chunk));
   }
-  return spawn<total>(own, std::move(parts));
+  return spawn<total>(own, parts);
 }
 
 troth::task<Timing> search(Settings settings) {
