@@ -1,7 +1,7 @@
 """Runs programs with no hints on clusters of several shapes, for each build in turn, and prints a Markdown table.
 
   unhinted.py --shapes 4x2 --work 20 --builds build ../old/build -- tuned "uts --tree T3L"
-  unhinted.py --shapes 32x8 --work 200 --simulate virtual -- only-timed
+  unhinted.py --shapes 32x8 --work 200 --simulate virtual -- alignment "catalogue --work 2"
 
 A shape is MACHINESxWORKERS. The gain is over one of those machines. The bound is the longer of the program's
 longest chain and its work for each worker. Build troth-cli and troth-bench, or troth-bench-sim, first.
