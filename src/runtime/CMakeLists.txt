@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS */*.cpp guest/on_demand/*.cpp)
 
 # A task's path through these is compiled as one piece, so that it can be inlined.
-set(task_path promise/dataflow promise/image domain/names domain/thread_context task/calls task/effects
+set(task_path promise/dataflow promise/image place/route domain/names domain/thread_context task/calls task/effects
               task/frames task/bookmarker domain/bound_queue domain/run_queue domain/scheduler task/worker)
 list(TRANSFORM task_path REPLACE ".+" "${CMAKE_CURRENT_SOURCE_DIR}/\\0.cpp")
 list(REMOVE_ITEM sources ${task_path})

@@ -15,9 +15,9 @@
 #include "runtime/job/conductor.hpp"
 #include "runtime/job/host.hpp"
 #include "runtime/job/waves.hpp"
+#include "runtime/place/balancer.hpp"
 #include "runtime/promise/claims.hpp"
 #include "runtime/promise/messenger.hpp"
-#include "runtime/task/balancer.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {

@@ -1,4 +1,5 @@
 #include "runtime/checkpoint/restorer.hpp"
+#include "runtime/place/route.hpp"
 #include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
@@ -147,13 +148,13 @@ void Restorer::begin() {
     if (task->coroutine != nullptr) {
       context_.resume_replayed(*task);
     } else {
-      context_.route(*task);
+      route(context_, *task);
       submit(*task);
     }
   }
   // Their part was shared out since no one domain had room for it, and their places may all have one heir.
   for (Task* const task : std::exchange(loader_.loaded().spread_tasks, {})) {
-    context_.route(*task);
+    route(context_, *task);
     if (!is_for_root_domain(domain_, task->spec) &&
         std::exchange(task->start_domain, domain_.index) != domain_.index)
       task->node = any_node;

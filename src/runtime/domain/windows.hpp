@@ -30,7 +30,7 @@ enum class Field : std::uint8_t {
   lent,      // the sum of the readers' random numbers; see Shares
   attaches,  // a count, beneath the generation at a home
 
-  offer = 0,  // the one word of a thief's window; see task/offers.hpp
+  offer = 0,  // the one word of a thief's window; see place/offers.hpp
 
   // Only at a home.
   weight = 5,

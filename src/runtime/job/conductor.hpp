@@ -14,10 +14,10 @@
 #include "runtime/job/stall_breaker.hpp"
 #include "runtime/job/unread_errors.hpp"
 #include "runtime/job/waves.hpp"
+#include "runtime/place/balancer.hpp"
 #include "runtime/promise/claims.hpp"
 #include "runtime/promise/exchange.hpp"
 #include "runtime/promise/messenger.hpp"
-#include "runtime/task/balancer.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {

@@ -1,6 +1,7 @@
 #include "runtime/job/group_run.hpp"
 
 #include "launch/groups.hpp"
+#include "runtime/place/route.hpp"
 #include "runtime/store/damaged_file.hpp"
 #include "runtime/task/worker.hpp"
 
@@ -24,7 +25,7 @@ void spawn_bundled(Worker& worker, const std::string& tasks_file, const std::vec
     task.result = cells[number++];
     if (is_read != 0) ThreadContext::retain(*outputs.emplace_back(task.result));
     if (spec.has_given_priority()) domain.peer_loads.note_priority();
-    worker.route(task);
+    route(worker, task);
     worker.submit(task, epoch);
   }
   for (Cell* const cell : std::span(cells).subspan(values.size())) worker.release(*cell);

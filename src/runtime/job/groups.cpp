@@ -5,6 +5,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 
 #include "runtime/job/group_run.hpp"
+#include "runtime/place/route.hpp"
 #include "runtime/store/block_store.hpp"
 #include "runtime/store/damaged_file.hpp"
 #include "runtime/task/cut.hpp"
@@ -347,7 +348,7 @@ void Groups::run_here(std::span<Task* const> tasks) {
     domain_.withheld_tasks.fetch_sub(1);
     task->spec.flags &= ~TaskSpec::group;
     task->saved = {};
-    flow_.route(*task);
+    route(flow_, *task);
     warm_or_keep_here(flow_, *task);
     flow_.submit(*task, epoch);
   }

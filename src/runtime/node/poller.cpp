@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "runtime/place/arrival.hpp"
 #include "runtime/place/offers.hpp"
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"

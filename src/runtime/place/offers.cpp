@@ -1,6 +1,7 @@
 #include "runtime/place/offers.hpp"
 
 #include "rma/source.hpp"
+#include "runtime/place/arrival.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/shipping.hpp"
 

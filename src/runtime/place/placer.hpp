@@ -14,6 +14,7 @@
 // can change a result, and races between workers only lose a sample.
 #pragma once
 
+#include "runtime/place/route.hpp"
 #include "runtime/place/splitter.hpp"
 
 namespace troth::runtime {
@@ -30,12 +31,17 @@ class Placer {
     ++segments_;
     splitter_.end_segment();
   }
-  // Requires: the child is routed, and has no result yet.
-  void place(Task& parent, Task& child, const hints* wishes) {
+  // Gives the child its machine and its rank. Requires: it has no result yet. It `is_usual` unless its hints
+  // make it droppable or give it a manner.
+  template <bool is_usual>
+  void place(const Dataflow& flow, Task& parent, Task& child, const hints* wishes) {
+    route(flow, child);
     if (active_) choose(parent, child, wishes);
+    if constexpr (!is_usual) {
+      if (wishes->droppable && !wishes->priority) put_in_turn(parent.spec, child.spec);
+      if (wishes->manner == detail::Manner::prompt) child.spec.make_prompt();
+    }
   }
-  // Even on one machine, or if it is slight, the child runs after those that were spawned before it.
-  void put_in_turn(const TaskSpec& parent, TaskSpec& child);
   // The child that was last placed has been given this result.
   void note_result(const Task& child, const Cell& result) {
     if (!active_) return;
@@ -73,6 +79,8 @@ class Placer {
   };
 
   void choose(Task& parent, Task& child, const hints* wishes);
+  // Even on one machine, or if it is slight, the child runs after those that were spawned before it.
+  void put_in_turn(const TaskSpec& parent, TaskSpec& child);
   std::uint64_t expect(Task& parent, TaskSpec& child);
   void sample(Task& task);
   void rank(const TaskSpec& parent, TaskSpec& child, bool slight, std::uint32_t& ranked);

@@ -18,12 +18,6 @@ bool count_down(Task& task, std::uint32_t arrived) {
          task.missing.fetch_sub(arrived, std::memory_order_acq_rel) == arrived;
 }
 
-// A recursion that hops between domains unfolds breadth first, and so needs memory for most of its tasks.
-bool stays_to_save_memory(const Domain& domain, const TaskSpec& spec) {
-  return domain.budget.is_swamped() && (spec.flags & TaskSpec::pinned) == 0 &&
-         domain.kinds[spec.kind].spawns.load(std::memory_order_relaxed);
-}
-
 void note_size(Cell& cell, const Parcel& value) {
   cell.value_bytes.store(static_cast<std::uint32_t>(value.total_bytes), std::memory_order_relaxed);
 }
@@ -68,30 +62,6 @@ void Dataflow::free_task(Task& task) {
   }
   if (task.result != nullptr) release(*task.result);
   deallocate(&task, Task::bytes_for(task.input_count));
-}
-
-void Dataflow::route(Task& task) const {
-  Location start{domain().index, any_node};
-  if (domain().alone() && domain().scheduler.is_one_node()) {
-    start.node = 0;
-  } else if (is_for_root_domain(domain(), task.spec)) {
-    start.domain = 0;
-  } else if ((task.spec.flags & TaskSpec::routed) != 0 && stays_to_save_memory(domain(), task.spec)) {
-    // Its children would inherit these.
-    task.spec.place = anywhere();
-    task.spec.flags &= ~(TaskSpec::routed | TaskSpec::group);
-  } else if ((task.spec.flags & TaskSpec::routed) != 0) {
-    start = domain().locate(task.spec.team, task.spec.place);
-    // These name a machine. Within it, the core that makes a task ready has more of its inputs in cache.
-    const bool any_will_do = task.spec.place.by >= place::rule::machine;
-    if (any_will_do && (task.spec.flags & TaskSpec::pinned) == 0) start.node = any_node;
-  } else if ((task.spec.flags & TaskSpec::pinned) != 0) {
-    // One that has been restored has its node already.
-    start.node = task.node != any_node ? task.node % domain().attempt.topology.shape(domain().index).nodes
-                                       : domain().scheduler.node_of(thread_number_);
-  }
-  task.start_domain = static_cast<std::uint16_t>(start.domain);
-  task.node = start.node;
 }
 
 void Dataflow::submit(Task& task, Epoch epoch) {

@@ -18,6 +18,7 @@ class Dataflow : public ThreadContext {
   // Several threads may stand in for one that is no worker, but only one may call this.
   void take_port() { outlet().take_port(domain().uplink.ports[thread_number_]); }
   [[nodiscard]] WorkerState& thread() const { return thread_; }
+  [[nodiscard]] std::uint32_t thread_number() const { return thread_number_; }
   [[nodiscard]] Transit& transit() const { return domain().uplink.transits[thread_number_]; }
   [[nodiscard]] const Task* successor() const { return successor_; }
 
@@ -25,8 +26,6 @@ class Dataflow : public ThreadContext {
   Task& new_task(const TaskSpec& spec, Parcel& arguments);
   // Frees a task that has not started, or has ended, with whatever references it still has.
   void free_task(Task& task);
-  // Chooses where the task starts, from its hints.
-  void route(Task& task) const;
   // Sends a routed task on its way. `epoch` is the one in which it was spawned.
   void submit(Task& task, Epoch epoch);
   // Makes the task this domain's, and queues it once its inputs are set.
@@ -62,7 +61,6 @@ class Dataflow : public ThreadContext {
   // Has this domain told if the task's scope is dropped.
   void follow_scope(const Task& task);
   [[gnu::noinline]] void stop_watching(Task& task);
-  [[nodiscard]] std::uint32_t thread_number() const { return thread_number_; }
   std::uint32_t next_turn() { return ++turn_; }
   // While this is on, the most urgent of the tasks that become ready is kept from the queues, as the
   // *successor*. Only a worker that is about to look for its next task may do that.

@@ -8,6 +8,7 @@
 #include <xxhash.h>
 
 #include "runtime/domain/names.hpp"
+#include "runtime/place/route.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
@@ -83,7 +84,7 @@ void Worker::answer(Task& ask) {
     next.spec.ordinal = 0;
     next.spec.flags = TaskSpec::unsure;
   }
-  route(next);
+  route(*this, next);
   fresh.references.fetch_add(2, relaxed);
   next.result = returned_future_ = &fresh;
 

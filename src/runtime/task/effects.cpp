@@ -239,13 +239,8 @@ Cell* Worker::make_child(std::uint32_t kind, Parcel& given, const hints* wishes,
     free_task(child);
     return &make_cell(domain().index, 1);
   }
-  route(child);
-  placer_.place(*task_, child, wishes);
-  if constexpr (!is_usual) {
-    if (wishes->droppable && !wishes->priority) placer_.put_in_turn(task_->spec, child.spec);
-    if (wishes->manner == detail::Manner::prompt) child.spec.make_prompt();
-    if (wishes->manner == detail::Manner::ask) turn_into_ask(child);
-  }
+  placer_.place<is_usual>(*this, *task_, child, wishes);
+  if (!is_usual && wishes->manner == detail::Manner::ask) turn_into_ask(child);
   if (child.start_domain != domain().index) [[unlikely]] {
     if (domain().budget.is_backlogged()) reservation_.await_transport();
     if (arguments.total_bytes >= Budget::notable_bytes) {

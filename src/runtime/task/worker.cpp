@@ -4,6 +4,7 @@
 #include "base/plant.hpp"
 #include "runtime/budget/lock_waiters.hpp"
 #include "runtime/domain/names.hpp"
+#include "runtime/place/route.hpp"
 #include "runtime/task/cut.hpp"
 #include "runtime/task/frames.hpp"
 #include "runtime/task/letters.hpp"
@@ -51,7 +52,7 @@ void Worker::send_on(Task& task) {
   release(arguments);  // the pin
   task.spec.flags &= ~TaskSpec::leaving;
   task.saved = {};
-  route(task);
+  route(*this, task);
   submit(task, epoch_);
 }
 

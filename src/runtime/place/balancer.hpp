@@ -15,7 +15,10 @@ namespace troth::runtime {
 
 class Balancer {
  public:
-  Balancer(Dataflow& flow, Messenger& messenger);
+  // Tells the checkpoints that a task is no longer this domain's.
+  using LetGo = void (*)(Dataflow&, Task&, Epoch);
+
+  Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go);
 
   // For `hungry`, `surplus`, `steal` and `standing`.
   void on_stealing(Message& message);
@@ -54,6 +57,7 @@ class Balancer {
   Dataflow& flow_;
   Domain& domain_;
   Messenger& messenger_;
+  const LetGo let_go_;
   LoadReporter load_reporter_;
   Offers offers_{flow_};
   std::vector<Lifeline> lifelines_;

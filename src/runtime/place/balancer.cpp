@@ -1,8 +1,7 @@
-#include "runtime/task/balancer.hpp"
+#include "runtime/place/balancer.hpp"
 
 #include "runtime/place/steal_policy.hpp"
 #include "runtime/promise/shipping.hpp"
-#include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -15,8 +14,12 @@ constexpr std::int32_t most_splits = 64;
 
 }  // namespace
 
-Balancer::Balancer(Dataflow& flow, Messenger& messenger)
-    : flow_(flow), domain_(flow.domain()), messenger_(messenger), load_reporter_(domain_, messenger) {
+Balancer::Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go)
+    : flow_(flow),
+      domain_(flow.domain()),
+      messenger_(messenger),
+      let_go_(let_go),
+      load_reporter_(domain_, messenger) {
   const std::uint32_t domains = domain_.attempt.topology.domains();
   for (std::uint32_t step = 1; step < domains; step *= 2)
     lifelines_.push_back({(domain_.index + domains - step) % domains});
@@ -34,7 +37,7 @@ bool Balancer::is_idle() const {
 // To a checkpoint, a stolen task ends here and is spawned anew, in the epoch that this returns.
 Epoch Balancer::let_go(std::span<Task* const> tasks) {
   const Epoch epoch = domain_.cut.epoch.load();
-  for (Task* const task : tasks) let_go_of(flow_, *task, epoch);
+  for (Task* const task : tasks) let_go_(flow_, *task, epoch);
   return epoch;
 }
 
