@@ -46,6 +46,8 @@ struct Traffic {
   // The same for the least that each peer has shown, which tells how far away they are whatever the load.
   Duration least_round_trip{0};
   std::uint64_t bytes_received = 0;
+  // For how long it has waited for the rest of some large chain. Over the bytes, that is the link's pace.
+  Duration awaited{0};
 };
 
 // One thread at a time. No call blocks.

@@ -206,9 +206,10 @@ class Network::Card final : public rma::Transport {
     transmit_at(model_.has_one_queue ? now : sending_until_);
     Instant arrival = reach(to) + model_.packet_cost;
     if (model_.pipes) arrival = through_pipe(to, bytes, leaves, arrival);
-    timeline_.at(
-        network_.after_stall(to, arrival),
-        [target = network_.cards_[to], bytes, ended = std::move(ended)] { target->receive(bytes, ended); });
+    timeline_.at(network_.after_stall(to, arrival),
+                 [target = network_.cards_[to], from = self_, bytes, ended = std::move(ended)] {
+                   target->receive(from, bytes, ended);
+                 });
   }
 
   // Delays a packet that would have arrived at `arrival`. A pipe keeps its packets in order.
@@ -230,8 +231,12 @@ class Network::Card final : public rma::Transport {
     return network_.after_stall(self_, open) + model_.latency;
   }
 
-  void receive(std::size_t bytes, const std::vector<FlightPointer>& chains) {
+  void receive(Peer from, std::size_t bytes, const std::vector<FlightPointer>& chains) {
     use_cpu(bytes);
+    if (bytes == packet_bytes) {
+      const Duration took = std::max(cost_of(bytes), model_.pipes ? pipe_time(from, bytes) : 0ns);
+      traffic_.awaited += std::min(took, now() - std::exchange(awaited_until_, now()));
+    }
     Instant& busy_until = model_.has_one_queue ? sending_until_ : receiving_until_;
     busy_until = std::max(busy_until, timeline_.now()) + cost_of(bytes);
     for (const FlightPointer& chain : chains) {
@@ -267,6 +272,7 @@ class Network::Card final : public rma::Transport {
   std::unordered_map<Peer, Pipe> pipes_;
   Instant next_transmit_ = Instant::max();
   Instant sending_until_;
+  Instant awaited_until_;
   Instant receiving_until_;
   std::vector<FlightPointer> arrived_;
   std::vector<Completion> completions_;

@@ -77,9 +77,10 @@ Instant Hub::next_deadline() const {
 }
 
 Traffic Hub::traffic() const {
-  return {bytes_sent_.load(relaxed),    packets_sent_.load(relaxed), queued_bytes_.load(relaxed),
-          held_bytes_.load(relaxed),    round_trip_.load(relaxed),   least_round_trip_.load(relaxed),
-          bytes_received_.load(relaxed)};
+  return {bytes_sent_.load(relaxed),     packets_sent_.load(relaxed),
+          queued_bytes_.load(relaxed),   held_bytes_.load(relaxed),
+          round_trip_.load(relaxed),     least_round_trip_.load(relaxed),
+          bytes_received_.load(relaxed), Duration(awaited_nanoseconds_.load(relaxed))};
 }
 
 Lanes& Hub::lanes_to(Peer peer) {
@@ -137,6 +138,12 @@ void Hub::take_mail(Lane& lane, Instant now) {
 void Hub::note_heard(Lane& lane, std::size_t bytes, Instant now) {
   bytes_received_.fetch_add(bytes, relaxed);
   Inbox& inbox = lane.link.inbox;
+  // A read that is large, or ends a chain, may have found bytes that came long before.
+  const Instant since = std::exchange(lane.awaits_since, inbox.is_amid_chain() ? now : Instant::max());
+  if (since < now && inbox.is_amid_chain() && bytes < batch_bytes) {
+    const Instant counted = std::max(since, awaited_until_.exchange(now, relaxed));
+    if (counted < now) awaited_nanoseconds_.fetch_add((now - counted).count(), relaxed);
+  }
   if (Connection* const connection = lane.link.connection()) {
     connection->heard.store(true, relaxed);
     connection->last_used.store(now, relaxed);

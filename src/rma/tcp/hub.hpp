@@ -93,6 +93,8 @@ class Hub final : public Transport, private Switchboard::Streams {
 
   alignas(64) std::atomic<std::uint64_t> bytes_sent_{0};
   std::atomic<std::uint64_t> bytes_received_{0};
+  std::atomic<Duration::rep> awaited_nanoseconds_{0};
+  std::atomic<Instant> awaited_until_{};  // so that lanes which wait together count once
   std::atomic<std::uint64_t> packets_sent_{0};
   std::atomic<std::uint64_t> queued_bytes_{0};
   std::atomic<std::uint64_t> held_bytes_{0};

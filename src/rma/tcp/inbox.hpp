@@ -29,6 +29,7 @@ class Inbox {
   std::optional<Duration> take_round_trip() { return std::exchange(round_trip_, std::nullopt); }
 
   [[nodiscard]] std::uint64_t position() const { return position_; }
+  [[nodiscard]] bool is_amid_chain() const { return depth_ != 0; }
   // Taken from the allocator for chains that are unfinished.
   [[nodiscard]] std::size_t held_buffers() const {
     return std::ranges::count_if(std::span(open_).first(depth_),

@@ -43,7 +43,8 @@ struct alignas(64) Lane {
 
   // Guarded by `lock`.
   Link link;
-  Instant due = Instant::max();  // when to write all that there is
+  Instant due = Instant::max();           // when to write all that there is
+  Instant awaits_since = Instant::max();  // the last read, if it ended inside a large chain
   std::size_t counted_backlog = 0;
   std::size_t counted_held = 0;
   std::uint32_t events = 0;  // that epoll is watching for

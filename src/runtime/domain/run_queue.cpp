@@ -156,21 +156,26 @@ std::size_t RunQueue::steal_more(std::span<Task*> room) {
   return count;
 }
 
-void RunQueue::shed(std::size_t limit, const std::function<bool(Task&)>& take) {
+void RunQueue::shed(std::size_t skip, const std::function<Verdict(Task&)>& judge) {
   const std::lock_guard hold(lock_);
-  const auto offered = static_cast<std::uint32_t>(std::min<std::size_t>(limit, list_.size()));
-  limit -= offered;
-  for (std::uint32_t index = 0; index < offered; ++index) {
-    if (take(*list_.at(index))) list_.at(index) = nullptr;
+  const auto first = static_cast<std::uint32_t>(std::min<std::size_t>(skip, list_.size()));
+  const std::size_t heap_end = heap_.size() - std::min(skip - first, heap_.size());
+  Verdict verdict = Verdict::stays;
+  std::uint32_t gaps = 0;
+  for (std::uint32_t index = first; index < list_.size() && verdict != Verdict::stop; ++index) {
+    verdict = judge(*list_.at(index));
+    if (verdict != Verdict::leaves) continue;
+    list_.at(index) = nullptr;
+    gaps = index + 1;
   }
   // Those that stay close up towards the newer end.
-  std::uint32_t gaps = offered;
-  for (std::uint32_t index = offered; index-- > 0;) {
+  for (std::uint32_t index = gaps; index-- > 0;) {
     if (Task* const task = list_.at(index)) list_.at(--gaps) = task;
   }
   list_.drop_oldest(gaps);
-  for (std::size_t index = heap_.size(); index-- > 0 && limit > 0; --limit) {
-    if (index < heap_.size() && take(heap_.at(index))) heap_.remove(index);
+  for (std::size_t index = heap_end; index-- > 0 && verdict != Verdict::stop;) {
+    verdict = judge(heap_.at(index));
+    if (verdict == Verdict::leaves) heap_.remove(index);
   }
   publish();
 }

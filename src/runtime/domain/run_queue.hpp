@@ -88,9 +88,10 @@ class alignas(64) RunQueue {
   std::span<Task*> steal(std::span<Task*, largest_theft> room);
   // More of the most urgent, if there are many. Returns how much of `room` it used.
   std::size_t steal_more(std::span<Task*> room);
-  // For another domain: offers `take` up to `limit` of the tasks that would wait longest. Those that it
-  // accepts leave the queue, and it must not touch a queue itself.
-  void shed(std::size_t limit, const std::function<bool(Task&)>& take);
+  // For another domain: shows `judge` the tasks, from about the last to run, after passing over `skip` of
+  // them. It must not touch a queue itself.
+  enum class Verdict : std::uint8_t { stays, leaves, stop };
+  void shed(std::size_t skip, const std::function<Verdict(Task&)>& judge);
 
  private:
   [[nodiscard]] bool list_comes_first() const { return list_.size() != 0 && heap_.top() > 0; }

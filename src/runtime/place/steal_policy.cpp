@@ -19,6 +19,11 @@ constexpr std::size_t largest_batch = 4096;
 constexpr std::size_t sampled_tasks = 64;
 constexpr std::size_t longest_search = 2048;
 
+void shed(RunQueue& queue, std::size_t limit, const std::function<bool(Task&)>& take) {
+  using enum RunQueue::Verdict;
+  queue.shed(0, [&](Task& task) { return limit-- == 0 ? stop : take(task) ? leaves : stays; });
+}
+
 bool is_placed(const Task& task) { return task.spec.place.by != place::rule::anywhere; }
 
 }  // namespace
@@ -42,7 +47,7 @@ Duration StealPolicy::work_in(RunQueue& queue) const {
   Duration sum{};
   Duration last{};
   std::size_t seen = 0;
-  queue.shed(sampled_tasks, [&](Task& task) {
+  shed(queue, sampled_tasks, [&](Task& task) {
     sum += last = std::max<Duration>(work_of(task), message_time);
     ++seen;
     return false;
@@ -95,9 +100,8 @@ bool StealPolicy::is_team_root(const Task& task) const {
 
 void StealPolicy::visit_team_roots(const std::function<bool(Task&)>& take) const {
   for (WorkerState& thread : domain_.scheduler.worker_threads()) {
-    thread.queue.shed(longest_search, [&](Task& task) {
-      return is_team_root(task) && judge(task) != Verdict::stays && take(task);
-    });
+    shed(thread.queue, longest_search,
+         [&](Task& task) { return is_team_root(task) && judge(task) != Verdict::stays && take(task); });
   }
 }
 
@@ -123,7 +127,7 @@ StealPolicy::Surplus StealPolicy::surplus(std::size_t enough) const {
   for (WorkerState& thread : domain_.scheduler.worker_threads()) {
     if (found.tasks >= enough) break;
     if (thread.queue.top() == no_priority) continue;
-    thread.queue.shed(8, [&](Task& task) {
+    shed(thread.queue, 8, [&](Task& task) {
       found.any_confined = found.any_confined || is_confined(task);
       found.tasks += !is_team_root(task) && judge(task) != Verdict::stays ? 1 : 0;
       return false;
@@ -143,7 +147,7 @@ std::vector<Task*> StealPolicy::take_batch(std::uint32_t idle_workers, std::size
     RunQueue& queue = threads[(first_queue + i) % threads.size()].queue;
     share += work_in(queue) / static_cast<std::int64_t>(thieves + 1);
     const std::size_t end = std::min(largest_batch, taken.size() + (queue.size() + 1) / 2);
-    queue.shed(end - taken.size() + 8, [&](Task& task) {
+    shed(queue, end - taken.size() + 8, [&](Task& task) {
       if (share <= Duration{} || taken.size() == end || is_team_root(task)) return false;
       const Verdict verdict = judge(task);
       if (verdict == Verdict::stays || (verdict != Verdict::goes && taken.size() >= largest_trial))

@@ -52,13 +52,14 @@ TEST_F(Queues, OwnersTakeTheNewestAndThievesTheOldest) {
         model.pop_front();
       }
     } else {
-      std::size_t kept = 0;
-      queue_.shed(random_() % 12, [&](Task& task) {
+      std::size_t kept = random_() % 4;
+      queue_.shed(kept, [&](Task& task) {
         EXPECT_EQ(&task, model.at(kept));
+        if (random_() % 6 == 0) return RunQueue::Verdict::stop;
         const bool taken = random_() % 2 == 0;
         if (taken) model.erase(model.begin() + static_cast<std::ptrdiff_t>(kept));
         kept += taken ? 0 : 1;
-        return taken;
+        return taken ? RunQueue::Verdict::leaves : RunQueue::Verdict::stays;
       });
     }
     ASSERT_EQ(queue_.size(), model.size());
