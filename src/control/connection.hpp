@@ -70,7 +70,8 @@ class Tls {
   void set_cluster(const std::string& id) const;
   [[nodiscard]] std::string cluster() const;  // "" until then
 
-  // A keeper that cannot be dialled is reached through one of these, if it can be. See keeper/passage.hpp.
+  // A keeper that cannot be dialled is reached through one of these, if it can be. See
+  // keeper/machine/passage.hpp.
   void set_doors(Names addresses) const;
   [[nodiscard]] Names doors() const;
 

@@ -16,6 +16,8 @@ inline constexpr const char* signalled = "signalled";
 inline constexpr std::string_view child_of = "child of ";
 
 inline constexpr std::chrono::milliseconds tick_period{300};
+// From when it was asked for; see keeper/machine/out_folder.hpp.
+inline constexpr std::chrono::seconds out_lease{5};
 
 // What a cluster of this size adds to its timeouts. With many links some are always late, and a first packet
 // to a peer can take seconds when all start sending at once. Up to 64 machines it is nothing.

@@ -99,7 +99,7 @@ Stray describe(const fs::path& dir, const fs::path& file, const Evidence& eviden
   if (!stray.life.empty() && !is_early(stray.life)) return stray;
   if (!owners.contains(job)) owners[job] = settle_owners(read_owners(dir, job), evidence);
   stray.life = owners[job][hash];
-  if (stray.life.starts_with('~')) stray.life.erase(0, 1);  // see keeper/annex_notes.hpp
+  if (stray.life.starts_with('~')) stray.life.erase(0, 1);  // see keeper/machine/annex_notes.hpp
   stray.is_unaccepted = stray.life.ends_with(unaccepted_mark);
   if (stray.is_unaccepted) stray.life.pop_back();
   if (is_early(stray.life)) stray.life.clear();
@@ -222,6 +222,13 @@ void forget_unkept_owners(const fs::path& dir) {
   });
 }
 
+bool is_spent_by(const Evidence& evidence, const Stray& stray) {
+  const Lives& known = stray.is_result || stray.is_annex ? evidence.settled : evidence.listed;
+  const bool is_over =
+      known.contains(stray.life) || (stray.is_provisional && evidence.ended.contains(stray.life));
+  return evidence.spent.contains(kept_name(stray.job, stray.blob)) || (!stray.life.empty() && is_over);
+}
+
 Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const Evidence& evidence) {
   Sorting sorting;
   std::map<std::string, Owners> owners;
@@ -232,10 +239,7 @@ Sorting sort_kept(const fs::path& dir, const std::vector<fs::path>& files, const
     if (evidence.wanted.contains(name)) continue;
     try {
       Stray stray = describe(dir, file, evidence, owners);
-      const Lives& known = stray.is_result || stray.is_annex ? evidence.settled : evidence.listed;
-      const bool is_over =
-          known.contains(stray.life) || (stray.is_provisional && evidence.ended.contains(stray.life));
-      if (evidence.spent.contains(name) || (!stray.life.empty() && is_over)) {
+      if (is_spent_by(evidence, stray)) {
         sorting.spent.insert(name);
       } else {
         staying.insert(name);

@@ -69,6 +69,9 @@ struct Stray {
 TROTH_JSON(Stray, job, blob, life, is_result, result_files, is_unaccepted, is_provisional, path, is_annex,
            segments, token, is_sound, is_damaged, emitted, sent)
 
+// For a file that is not wanted.
+[[nodiscard]] bool is_spent_by(const Evidence& evidence, const Stray& stray);
+
 struct Sorting {
   std::set<std::string> spent;
   std::vector<Stray> strays;

@@ -22,8 +22,8 @@
 #include "keeper/membership/probe.hpp"
 #include "keeper/membership/recall.hpp"
 #include "keeper/membership/stored_timeline.hpp"
-#include "keeper/notice.hpp"
 #include "keeper/requests/requests.hpp"
+#include "keeper/supervisor/notice.hpp"
 
 namespace troth::keeper {
 

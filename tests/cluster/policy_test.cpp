@@ -6,9 +6,9 @@
 
 #include "folder/config.hpp"
 #include "keeper/membership/join_redirect.hpp"
-#include "keeper/node/packed_layout.hpp"
 #include "keeper/rules/fault_record.hpp"
 #include "keeper/rules/history.hpp"
+#include "keeper/rules/packed_layout.hpp"
 #include "keeper/rules/spreading.hpp"
 
 namespace troth::keeper {

@@ -46,7 +46,7 @@ struct Rival : std::runtime_error {
                                        claimant.substr(claimant.find('@') + 1))) {}
 };
 
-// The one command that may change the credentials from a folder. See keeper/rekeying.hpp.
+// The one command that may change the credentials from a folder. See keeper/machine/rekeying.hpp.
 class Claimant {
  public:
   explicit Claimant(const fs::path& dir) : lock_(dir / "rekey.lock", O_RDWR | O_CREAT) {

@@ -2,7 +2,7 @@
 // Every method may block and throw, and may be called from any thread.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

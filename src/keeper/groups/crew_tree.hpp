@@ -9,7 +9,7 @@
 
 #include <set>
 
-#include "keeper/groups/group_records.hpp"
+#include "keeper/rules/group_records.hpp"
 
 namespace troth::keeper {
 

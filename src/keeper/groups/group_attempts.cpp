@@ -2,8 +2,8 @@
 #include <algorithm>
 
 #include "keeper/groups/group_plan.hpp"
-#include "keeper/node/packed_layout.hpp"
 #include "keeper/rules/layout.hpp"
+#include "keeper/rules/packed_layout.hpp"
 
 namespace troth::keeper {
 

@@ -10,8 +10,8 @@
 #pragma once
 
 #include "control/policy.hpp"
-#include "keeper/groups/group_records.hpp"
 #include "keeper/rules/cuts.hpp"
+#include "keeper/rules/group_records.hpp"
 #include "keeper/rules/restart_policy.hpp"
 
 namespace troth::keeper {

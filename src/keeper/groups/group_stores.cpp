@@ -8,8 +8,6 @@ namespace troth::keeper {
 
 namespace {
 
-constexpr std::string_view shelter_mark = "shelter-";
-
 fs::path note_of(const Machine& machine, const std::string& store) {
   return machine.checkpoints.root() / store / "group";
 }
@@ -40,13 +38,6 @@ GroupCopy copy_in(Machine& machine, const std::string& store, const std::string&
 }
 
 }  // namespace
-
-std::string group_store(const std::string& job, const std::string& group) { return job + group_mark + group; }
-
-std::string shelter_store(const std::string& job, const Checkpoint& checkpoint) {
-  return plain_name(
-      group_store(job, fmt::format("{}{}-{}", shelter_mark, checkpoint.token, checkpoint.epoch)));
-}
 
 void note_group(const Machine& machine, const std::string& store, const std::string& life,
                 const GroupOrder& order) {

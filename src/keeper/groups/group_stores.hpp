@@ -3,24 +3,10 @@
 // coordinator fills and removes; see coordinator/group_shelter.hpp. Every function blocks, and may throw.
 #pragma once
 
-#include "keeper/groups/group_records.hpp"
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
+#include "keeper/rules/group_records.hpp"
 
 namespace troth::keeper {
-
-// What one store has of a committed checkpoint.
-struct GroupCopy {
-  GroupOrder order;  // as between attempts
-  std::string address;
-  std::string store;
-  std::set<std::uint32_t> parts;
-
-  [[nodiscard]] const Checkpoint& checkpoint() const { return order.signal.committed; }
-};
-TROTH_JSON(GroupCopy, order, address, store, parts)
-
-[[nodiscard]] std::string group_store(const std::string& job, const std::string& group);
-[[nodiscard]] std::string shelter_store(const std::string& job, const Checkpoint& checkpoint);
 
 // Notes beside the checkpoint whose it is, so that a later dispatcher can use it.
 void note_group(const Machine& machine, const std::string& store, const std::string& life,

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "keeper/ask_coordinator.hpp"
 #include "keeper/groups/group_stores.hpp"
+#include "keeper/machine/ask_coordinator.hpp"
 #include "launch/groups.hpp"
 
 namespace troth::keeper {

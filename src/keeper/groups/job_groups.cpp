@@ -1,6 +1,6 @@
 #include "keeper/groups/job_groups.hpp"
 
-#include "keeper/ask_coordinator.hpp"
+#include "keeper/machine/ask_coordinator.hpp"
 
 namespace troth::keeper {
 

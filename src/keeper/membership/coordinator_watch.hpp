@@ -2,7 +2,7 @@
 // the catalog's holders watch, or with a site's etcd the coordinator's children.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "catalog/service.hpp"
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

@@ -4,7 +4,7 @@
 // Each function blocks for up to a few timeouts, and may be called from any thread.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 #include "keeper/membership/link_state.hpp"
 
 namespace troth::keeper {

@@ -11,7 +11,7 @@
 #pragma once
 
 #include "control/policy.hpp"
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 #include "keeper/membership/audiences.hpp"
 #include "keeper/membership/tree_root.hpp"
 

@@ -7,7 +7,7 @@
 
 #include "keeper/membership/tree_query.hpp"
 #include "keeper/monitor/event_log.hpp"
-#include "keeper/node/supervisor.hpp"
+#include "keeper/supervisor/supervisor.hpp"
 
 namespace troth::keeper {
 

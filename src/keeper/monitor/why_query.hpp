@@ -9,7 +9,7 @@
 
 #include "control/findings.hpp"
 #include "keeper/membership/tree_query.hpp"
-#include "keeper/node/supervisor.hpp"
+#include "keeper/supervisor/supervisor.hpp"
 
 namespace troth::keeper {
 

@@ -17,7 +17,7 @@
 #include "folder/leftovers.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/membership/probe.hpp"
-#include "keeper/node/packed_layout.hpp"
+#include "keeper/rules/packed_layout.hpp"
 #include "launch/backtrace.hpp"
 
 namespace troth::keeper {

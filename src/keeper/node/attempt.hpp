@@ -3,7 +3,7 @@
 // attempt_checkpoints.cpp has the functions about checkpoint parts.
 #pragma once
 
-#include "keeper/monitor/activity.hpp"
+#include "keeper/node/activity.hpp"
 #include "keeper/node/attempt_audit.hpp"
 #include "keeper/node/attempt_mail.hpp"
 #include "keeper/node/checkpoint_copier.hpp"

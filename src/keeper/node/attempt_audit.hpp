@@ -4,7 +4,7 @@
 // round. For the loop's thread only.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 #include "launch/library_copies.hpp"
 
 namespace troth::keeper {

@@ -2,7 +2,7 @@
 // are sent ahead, and started on their way to the disk, as the domains write them.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

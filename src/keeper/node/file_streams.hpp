@@ -5,7 +5,7 @@
 #include <condition_variable>
 #include <deque>
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "keeper/ask_coordinator.hpp"
+#include "keeper/machine/ask_coordinator.hpp"
 
 namespace troth::keeper {
 

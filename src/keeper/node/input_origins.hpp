@@ -1,7 +1,7 @@
 // The files in which placed inputs lie. Whatever they give has passed its checksums. Thread-safe.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

@@ -3,7 +3,7 @@
 // only.
 #pragma once
 
-#include "keeper/node/domain_process.hpp"
+#include "keeper/machine/domain_process.hpp"
 #include "keeper/node/sampler.hpp"
 
 namespace troth::keeper {

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "keeper/node/packed_layout.hpp"
+#include "keeper/rules/packed_layout.hpp"
 
 namespace troth::keeper {
 

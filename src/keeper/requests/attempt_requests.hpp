@@ -2,8 +2,8 @@
 #pragma once
 
 #include "keeper/membership/tree.hpp"
-#include "keeper/node/supervisor.hpp"
 #include "keeper/requests/request_table.hpp"
+#include "keeper/supervisor/supervisor.hpp"
 
 namespace troth::keeper {
 

@@ -3,9 +3,9 @@
 
 #include "catalog/service.hpp"
 #include "keeper/coordinator/coordinator.hpp"
+#include "keeper/machine/rekeying.hpp"
 #include "keeper/monitor/metrics_collector.hpp"
 #include "keeper/monitor/why_query.hpp"
-#include "keeper/rekeying.hpp"
 #include "keeper/requests/request_table.hpp"
 
 namespace troth::keeper {

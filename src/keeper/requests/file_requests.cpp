@@ -4,8 +4,8 @@
 
 #include "control/checks.hpp"
 #include "folder/result_file.hpp"
+#include "keeper/machine/out_folder.hpp"
 #include "keeper/node/input_origins.hpp"
-#include "keeper/out_folder.hpp"
 #include "launch/result_room.hpp"
 
 namespace troth::keeper {

@@ -7,10 +7,10 @@
 #include "folder/own_folder.hpp"
 #include "folder/shared_disk.hpp"
 #include "folder/succession.hpp"
+#include "keeper/machine/passage.hpp"
 #include "keeper/membership/election.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
-#include "keeper/passage.hpp"
 
 namespace troth::keeper {
 

@@ -7,7 +7,7 @@
 #include "control/process.hpp"
 #include "keeper/coordinator/attempts/job_crew.hpp"
 #include "keeper/groups/crew_tree.hpp"
-#include "keeper/node/domain_process.hpp"
+#include "keeper/machine/domain_process.hpp"
 
 namespace troth::keeper {
 namespace {

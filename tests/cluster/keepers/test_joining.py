@@ -1,4 +1,4 @@
-"""The notes by which a new keeper asks for its guide. src/keeper/membership/join_probe.cpp describes them."""
+"""The notes by which a new keeper asks for its guide. src/keeper/machine/join_probe.cpp describes them."""
 
 import ctypes
 import ctypes.util

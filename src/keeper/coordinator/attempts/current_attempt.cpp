@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/seconds.hpp"
-#include "keeper/node/packed_layout.hpp"
+#include "keeper/rules/packed_layout.hpp"
 
 namespace troth::keeper {
 

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/seconds.hpp"
-#include "keeper/out_folder.hpp"
 
 namespace troth::keeper {
 

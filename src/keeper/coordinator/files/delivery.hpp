@@ -1,5 +1,5 @@
-// Has a secure result's files written to the folder that `submit --out` named; see keeper/out_folder.hpp. For
-// the loop's thread only.
+// Has a secure result's files written to the folder that `submit --out` named; see
+// keeper/machine/out_folder.hpp. For the loop's thread only.
 //
 // Invariants:
 // 1. One try at a time has the token, and only it may give files their names.

@@ -7,7 +7,7 @@
 
 #include "keeper/coordinator/attempts/job.hpp"
 #include "keeper/coordinator/machines/account.hpp"
-#include "keeper/groups/group_stores.hpp"
+#include "keeper/rules/group_records.hpp"
 
 namespace troth::keeper {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "keeper/coordinator/files/part_mover.hpp"
-#include "keeper/groups/group_stores.hpp"
+#include "keeper/rules/group_records.hpp"
 
 namespace troth::keeper {
 

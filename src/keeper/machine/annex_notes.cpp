@@ -1,4 +1,4 @@
-#include "keeper/annex_notes.hpp"
+#include "keeper/machine/annex_notes.hpp"
 
 #include "folder/leftovers.hpp"
 

@@ -1,4 +1,4 @@
-#include "keeper/station.hpp"
+#include "keeper/machine/station.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>

@@ -1,4 +1,4 @@
-#include "keeper/membership/join_probe.hpp"
+#include "keeper/machine/join_probe.hpp"
 
 #include <openssl/evp.h>
 #include <openssl/rand.h>

@@ -1,4 +1,4 @@
-#include "keeper/ask_coordinator.hpp"
+#include "keeper/machine/ask_coordinator.hpp"
 
 #include <thread>
 

@@ -1,4 +1,4 @@
-#include "keeper/passage.hpp"
+#include "keeper/machine/passage.hpp"
 
 #include <boost/asio/write.hpp>
 #include <thread>

@@ -1,4 +1,4 @@
-#include "keeper/out_folder.hpp"
+#include "keeper/machine/out_folder.hpp"
 
 #include <fmt/ranges.h>
 

@@ -1,4 +1,4 @@
-#include "keeper/node/supervisor.hpp"
+#include "keeper/supervisor/supervisor.hpp"
 
 #include <algorithm>
 

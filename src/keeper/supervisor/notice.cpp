@@ -1,4 +1,4 @@
-#include "keeper/notice.hpp"
+#include "keeper/supervisor/notice.hpp"
 
 #include <fmt/format.h>
 

@@ -7,11 +7,10 @@
 // which a later try or the job's end removes.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "control/policy.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
-
-inline constexpr std::chrono::seconds out_lease{5};  // from when it was asked for
 
 // The request "write_out". Its answer says whether the files are "written", and has an "error" or "". After a
 // failure, "patience_seconds" says for how long further tries are worth making, and is null if there is no

@@ -7,12 +7,12 @@
 #include "folder/config.hpp"
 #include "folder/disk_watch.hpp"
 #include "folder/identity.hpp"
-#include "keeper/annex_notes.hpp"
-#include "keeper/membership/join_probe.hpp"
-#include "keeper/membership/leader_hint.hpp"
-#include "keeper/monitor/stall_watch.hpp"
-#include "keeper/node/domain_process.hpp"
-#include "keeper/station.hpp"
+#include "keeper/machine/annex_notes.hpp"
+#include "keeper/machine/domain_process.hpp"
+#include "keeper/machine/join_probe.hpp"
+#include "keeper/machine/leader_hint.hpp"
+#include "keeper/machine/stall_watch.hpp"
+#include "keeper/machine/station.hpp"
 
 namespace troth::keeper {
 

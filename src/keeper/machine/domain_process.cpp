@@ -1,4 +1,4 @@
-#include "keeper/node/domain_process.hpp"
+#include "keeper/machine/domain_process.hpp"
 
 #include <sys/socket.h>
 #include <sys/wait.h>

@@ -1,7 +1,7 @@
 // How a keeper puts a question to whoever coordinates.
 #pragma once
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

@@ -1,4 +1,4 @@
-#include "keeper/monitor/activity.hpp"
+#include "keeper/node/activity.hpp"
 
 #include <algorithm>
 #include <cmath>

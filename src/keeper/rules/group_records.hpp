@@ -5,7 +5,9 @@
 // of it outlives its timeline, except what is noted beside a checkpoint.
 #pragma once
 
-#include "control/records.hpp"
+#include <fmt/format.h>
+
+#include "control/files.hpp"
 
 namespace troth::keeper {
 
@@ -51,5 +53,27 @@ struct HandReport {
   std::vector<GroupOrder> orders;  // only in the first on a link: those that it has from earlier ones
 };
 TROTH_JSON(HandReport, workers, failure_domain, share, tally, orders)
+
+// What one store (see groups/group_stores.hpp) has of a committed checkpoint.
+struct GroupCopy {
+  GroupOrder order;  // as between attempts
+  std::string address;
+  std::string store;
+  std::set<std::uint32_t> parts;
+
+  [[nodiscard]] const Checkpoint& checkpoint() const { return order.signal.committed; }
+};
+TROTH_JSON(GroupCopy, order, address, store, parts)
+
+inline constexpr std::string_view shelter_mark = "shelter-";
+
+[[nodiscard]] inline std::string group_store(const std::string& job, const std::string& group) {
+  return job + group_mark + group;
+}
+
+[[nodiscard]] inline std::string shelter_store(const std::string& job, const Checkpoint& checkpoint) {
+  return plain_name(
+      group_store(job, fmt::format("{}{}-{}", shelter_mark, checkpoint.token, checkpoint.epoch)));
+}
 
 }  // namespace troth::keeper

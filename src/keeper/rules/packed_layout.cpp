@@ -1,4 +1,4 @@
-#include "keeper/node/packed_layout.hpp"
+#include "keeper/rules/packed_layout.hpp"
 
 #include <algorithm>
 

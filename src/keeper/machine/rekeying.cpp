@@ -1,4 +1,4 @@
-#include "keeper/rekeying.hpp"
+#include "keeper/machine/rekeying.hpp"
 
 #include "catalog/checked_value.hpp"
 

@@ -14,7 +14,7 @@
 
 #include <mutex>
 
-#include "keeper/machine.hpp"
+#include "keeper/machine/machine.hpp"
 
 namespace troth::keeper {
 

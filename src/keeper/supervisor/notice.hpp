@@ -4,7 +4,7 @@
 #pragma once
 
 #include "catalog/service.hpp"
-#include "keeper/node/supervisor.hpp"
+#include "keeper/supervisor/supervisor.hpp"
 
 namespace troth::keeper {
 
