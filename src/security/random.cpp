@@ -1,5 +1,5 @@
 // By itself, since sim_keeper links its own in its place.
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/rand.h>
 
 #include <vector>
