@@ -228,6 +228,46 @@ TEST(Groups, StagesAreTheSameGroupsAfterARestore) {
   EXPECT_EQ(probes[Probe::groups_kept], 8 * 4U);
 }
 
+// Each team's first task gives a value that only its second reads, unless it is among the first `Held`.
+template <Count Held>
+future<Count> slow_pairs(const Arguments& /*unused*/) {
+  std::vector<future<Count>> ones;
+  for (Count each = 0; each < 4; ++each) {
+    const hints own{.team = part(each, 4), .group = true};
+    const auto first = spawn<toil>(own, Count{2900});
+    ones.push_back(spawn<same>(own, first));
+    if (each < Held) ones.push_back(spawn<same>(pinned_to(each), first));
+  }
+  return spawn<add_up>(ones);
+}
+
+// The new first machine is empty, so the other inherits the withheld tasks and the homes of their results.
+TEST(Groups, TheyAreTheSameAfterTheRootsMachineIsReplaced) {
+  Settings settings = four;
+  settings.domains = 2;
+  settings.checkpoint_interval = 100ms;
+  settings.loss = {.at = 1500ms, .replaced = true};
+  for (const Program& program :
+       {program_of<slow_stages>(4, 14), program_of<slow_pairs<0>>(4, 10), program_of<slow_pairs<2>>(6, 12)}) {
+    const Probes probes = run_seeds(8, settings, program);
+    EXPECT_EQ(probes[Probe::groups_run], 8 * 4U);
+    EXPECT_EQ(probes[Probe::groups_kept], 8 * 4U);
+  }
+}
+
+// Any machines load the parts, and some share them out.
+TEST(Groups, StagesAreOfferedAgainWhereverTheirPartIsLoaded) {
+  Settings settings = four;
+  settings.uneven = true;
+  settings.fault_window = 3s;  // or its groups would be cut short
+  settings.checkpoint_interval = 100ms;
+  settings.loss = {.at = 1500ms};
+  const Probes probes = run_seeds(60, settings, program_of<slow_stages>(4, 14));
+  EXPECT_GT(probes[Probe::spread_parts], 0U);
+  EXPECT_EQ(probes[Probe::offers_of_groups], 60 * 2U);
+  run_seeds(60, settings, program_of<slow_pairs<4>>(8, 14));
+}
+
 future<Count> late_followers(const Arguments& /*unused*/) {
   std::vector<future<Count>> words{spawn<toilers<2>>({.group = true}, Arguments{})};
   for (Count each = 0; each < 4; ++each) {

@@ -141,9 +141,6 @@ void Restorer::begin() {
   if (std::ranges::any_of(loader_.loaded().tasks, has_priority) ||
       std::ranges::any_of(loader_.loaded().spread_tasks, has_priority))
     domain_.peer_loads.note_priority();
-  // A stage is withheld only if the one that it follows has been.
-  std::ranges::partition(loader_.loaded().tasks,
-                         [](const Task* task) { return (task->spec.flags & TaskSpec::follows) == 0; });
   for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {
       context_.resume_replayed(*task);

@@ -95,7 +95,7 @@ class Conductor {
   ResultWriter writer_;
   ErrorRounds error_rounds_;
   Sweeper sweeper_{context_};
-  Groups groups_{context_, host_};
+  Groups groups_{context_, host_, waves_};
   GroupEnding ending_{context_, host_};
   Mail mail_{context_, host_};
   Aftermath aftermath_{domain_};

@@ -77,20 +77,21 @@ bool is_stage(const Task* task) { return (task->spec.flags & (TaskSpec::leads | 
 
 // Which results of a tied set anything else could read. Requires a quiet job: nothing runs, and a handle can
 // be had only from one who has it.
-std::vector<bool> read_outside(std::span<Task* const> set) {
+std::vector<bool> read_outside(std::span<Task* const> set, const SoleHolder& sole_holder) {
   std::vector<std::uint32_t> handles(set.size(), 1);
   Ties(set).each([&](std::uint32_t /*reader*/, std::uint32_t maker) { ++handles[maker]; });
   std::vector<bool> is_read;
   for (const Task* const task : set) {
-    const std::uint32_t all = task->result->references.load() & ~linked_bit;
-    is_read.push_back(task->result->away || all != handles[is_read.size()]);
+    Cell& result = *task->result;
+    const std::uint32_t all = result.references.load() & ~linked_bit;
+    is_read.push_back(all != handles[is_read.size()] || (result.away && !sole_holder.holds_alone(result)));
   }
   return is_read;
 }
 
 // As a group, it would have a large value copied out or in.
-bool shares_large_values(std::span<Task* const> set) {
-  const std::vector<bool> is_read = read_outside(set);
+bool shares_large_values(std::span<Task* const> set, const SoleHolder& sole_holder) {
+  const std::vector<bool> is_read = read_outside(set, sole_holder);
   std::vector<bool> has_leader(set.size());
   Ties(set).each([&](std::uint32_t reader, std::uint32_t maker) {
     if ((set[maker]->spec.flags & TaskSpec::leads) != 0) has_leader[reader] = true;
@@ -105,11 +106,13 @@ bool shares_large_values(std::span<Task* const> set) {
 
 // Takes out the stages that form no group. Those that `may_be_out` do not go with later readers of their
 // small results.
-std::vector<Task*> take_shared_stages(std::vector<Task*>& tasks, bool may_be_out) {
+std::vector<Task*> take_shared_stages(std::vector<Task*>& tasks, bool may_be_out,
+                                      const SoleHolder& sole_holder) {
   std::vector<Task*> shared;
   if (std::ranges::none_of(tasks, is_stage)) return shared;
   for (const std::vector<Task*>& set : tied_sets(tasks, may_be_out)) {
-    if (shares_large_values(set)) std::ranges::copy_if(set, std::back_inserter(shared), is_stage);
+    if (shares_large_values(set, sole_holder))
+      std::ranges::copy_if(set, std::back_inserter(shared), is_stage);
   }
   const boost::unordered_flat_set<Task*> taken(shared.begin(), shared.end());
   std::erase_if(tasks, [&](Task* task) { return taken.contains(task); });
@@ -187,6 +190,17 @@ std::vector<Task*> Groups::unoffered_tasks() {
   return tasks;
 }
 
+bool Groups::knows_holders(std::span<Task* const> tasks) {
+  if (!std::exchange(has_asked_for_holders_, true)) {
+    std::vector<Cell*> proxies;
+    for (const Task* const task : tasks) {
+      if (task->result->away) proxies.push_back(task->result);
+    }
+    sole_holder_.ask(proxies);
+  }
+  return !(has_asked_for_holders_ = sole_holder_.is_asking());
+}
+
 bool Groups::keep_ready(std::vector<Task*>& tasks, std::vector<Task*>& own) {
   enum class State : std::uint8_t { ready, waits, stays, may_have_left };
   const Ties ties(tasks);
@@ -235,7 +249,7 @@ bool Groups::keep_ready(std::vector<Task*>& tasks, std::vector<Task*>& own) {
 
 GroupRequest Groups::write(Group& group, std::map<std::vector<Cell*>, std::string>& value_files) {
   const Ties ties(group.tasks);
-  group.is_read = read_outside(group.tasks);
+  group.is_read = read_outside(group.tasks, sole_holder_);
 
   const std::uint64_t serial = ++last_serial_;
   const auto [values, is_new] =
@@ -280,8 +294,12 @@ void Groups::on_quiet() {
   planned_at_ = progress();
   if (has_enough_out(2)) return;
   const std::vector<Task*> withheld = unoffered_tasks();
+  if (!knows_holders(withheld)) {
+    planned_at_ = -1;
+    return;
+  }
   std::vector<Task*> ready = withheld;
-  std::vector<Task*> own = take_shared_stages(ready, any_unclaimed());
+  std::vector<Task*> own = take_shared_stages(ready, any_unclaimed(), sole_holder_);
   if (!keep_ready(ready, own)) {
     planned_at_ = -1;
     return;

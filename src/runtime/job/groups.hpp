@@ -11,12 +11,14 @@
 
 #include "runtime/job/bundle.hpp"
 #include "runtime/job/host.hpp"
+#include "runtime/job/sole_holder.hpp"
 
 namespace troth::runtime {
 
 class Groups {
  public:
-  Groups(Dataflow& flow, Host& host) : flow_(flow), domain_(flow.domain()), host_(host) {}
+  Groups(Dataflow& flow, Host& host, Waves& waves)
+      : flow_(flow), domain_(flow.domain()), host_(host), sole_holder_(flow, waves) {}
 
   [[nodiscard]] bool any() const { return domain_.withheld_tasks.load() != 0; }
   // Whether on_quiet() has something new to look at.
@@ -57,6 +59,8 @@ class Groups {
   void take_in();
   void be_patient();
   [[nodiscard]] std::vector<Task*> unoffered_tasks();
+  // Returns false until the homes of those results that lie elsewhere have said who holds them.
+  bool knows_holders(std::span<Task* const> tasks);
   // Keeps those that could go now. Returns false if some must first run here, or values are on their way.
   // Adds to `own` those that cannot go, but may have gone in an earlier attempt.
   bool keep_ready(std::vector<Task*>& tasks, std::vector<Task*>& own);
@@ -78,6 +82,8 @@ class Groups {
   Domain& domain_;
   Host& host_;
   Gathering gathering_;
+  SoleHolder sole_holder_;
+  bool has_asked_for_holders_ = false;  // since it last planned
   boost::unordered_flat_set<Task*> unoffered_;
   Instant patient_until_ = Instant::max();
   std::map<std::uint64_t, Group> out_;  // by serial

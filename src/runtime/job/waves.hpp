@@ -27,6 +27,8 @@ enum class Inquiry : std::uint8_t {
   sizes,
   pieces,
   segments,
+  // Who has handles to the results of withheld tasks: job/sole_holder.hpp.
+  holders,
   // A stall for memory: job/stall_breaker.hpp.
   demand,
   offer,
