@@ -16,6 +16,8 @@ class SpentInputs {
   void note_deleted(const Deletions& deleted, std::uint64_t term);
   // The coordinator of that term has the job. Within one term that may be older news than its deletion.
   void note_present(const std::string& life, std::uint64_t term);
+  // Terms go back with the catalog, so any of a new timeline is later.
+  void forget_term();
   [[nodiscard]] bool is_deleted(const std::string& life);
   // A release has dealt with those jobs, and knew which of their files a later job of the same id wants.
   void note_released(Lives lives);

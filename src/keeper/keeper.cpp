@@ -156,7 +156,7 @@ class Keeper {
     machine_.janitor.post([&] { swept.set_value(); });
     swept.get_future().wait();
     discard(machine_.work_dir());
-    run_logged([this] { requests_.drop_spent_inputs(); });
+    run_logged([this] { machine_.spent_inputs.drop(machine_.dir(), machine_.blobs); });
     if (founds_after_all_ && machine_.identity.id().empty()) restore_founding(machine_);
     if (machine_.restarts) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.

@@ -7,6 +7,7 @@
 #include "folder/config.hpp"
 #include "folder/disk_watch.hpp"
 #include "folder/identity.hpp"
+#include "folder/spent_inputs.hpp"
 #include "keeper/machine/annex_notes.hpp"
 #include "keeper/machine/domain_process.hpp"
 #include "keeper/machine/join_probe.hpp"
@@ -31,6 +32,7 @@ struct Machine {
   JoinProbe join_probe;
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
+  SpentInputs spent_inputs;
   CheckpointStore checkpoints;
   AnnexNotes annex_notes{self.dir};
   StallWatch stalls;

@@ -73,9 +73,9 @@ Json FileRequests::keep(const KeepRequest& request) {
   }
   const std::string& job = request.job;
   const std::string& life = request.life;
-  spent_inputs_.note_present(request.life, request.stamp.term);
+  machine_.spent_inputs.note_present(request.life, request.stamp.term);
   // A later job of that id may own some of the same files.
-  const auto is_deleted = [&] { return spent_inputs_.is_deleted(request.life); };
+  const auto is_deleted = [&] { return machine_.spent_inputs.is_deleted(request.life); };
   if (is_deleted()) throw Refusal("the job has been deleted");
   Names nameless;
   Names made;
@@ -159,14 +159,15 @@ Json FileRequests::release(const Json& request) {
     });
     if (const std::unique_lock idle(keeping_, std::try_to_lock); idle)
       drop_idle_marks(machine_.dir(), request["wanted"]);
-    if (removed) spent_inputs_.note_released(request.at("settled"));
+    if (removed) machine_.spent_inputs.note_released(request.at("settled"));
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
   }
   // A disk that is full must still say what it keeps.
   try {
     if (request.contains("present") && request.at("boot") == machine_.self.boot) {
       const Lives present = request["present"];
-      for (const std::string& life : present.each()) spent_inputs_.note_present(life, request.at("term"));
+      for (const std::string& life : present.each())
+        machine_.spent_inputs.note_present(life, request.at("term"));
       revoke_deletions(machine_.dir(), deleted_at_start_, present, request.at("standing"));
       const Deletions known = read_deletions(machine_.dir() / deletions_file);
       answer.update({{"knew_deleted", known.lives}, {"knew_superseded", known.superseded_results}});
@@ -186,7 +187,7 @@ Json FileRequests::release(const Json& request) {
 }
 
 void FileRequests::hear_of(const Deletions& deleted, std::uint64_t term) {
-  spent_inputs_.note_deleted(deleted, term);
+  machine_.spent_inputs.note_deleted(deleted, term);
   note_deletions(machine_.dir(), deleted);
 }
 

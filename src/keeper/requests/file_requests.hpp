@@ -5,7 +5,6 @@
 
 #include "catalog/service.hpp"
 #include "folder/leftovers.hpp"
-#include "folder/spent_inputs.hpp"
 #include "keeper/membership/tree.hpp"
 #include "keeper/requests/request_table.hpp"
 
@@ -14,9 +13,6 @@ namespace troth::keeper {
 class FileRequests {
  public:
   FileRequests(RequestTable& table, Machine& machine, Tree& tree, catalog::Service& catalog);
-
-  // For when the keeper stops.
-  void drop_spent_inputs() { spent_inputs_.drop(machine_.dir(), machine_.blobs); }
 
  private:
   [[nodiscard]] Json keep(const KeepRequest& request);
@@ -31,7 +27,6 @@ class FileRequests {
   catalog::Service& catalog_;
   // A list of jobs may be older than a deletion, but not than one from before this process.
   const Deletions deleted_at_start_ = read_deletions(machine_.dir() / deletions_file);
-  SpentInputs spent_inputs_;
   std::shared_mutex keeping_;  // shared while a provisional mark may be ahead of its file
 };
 

@@ -21,7 +21,6 @@ class Requests {
   }
 
   void accept_from(const Descriptor& listener);
-  void drop_spent_inputs() { files_.drop_spent_inputs(); }
 
  private:
   void serve(Descriptor socket);

@@ -78,6 +78,11 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
     stopped_because = order.stopped_because;
     if (const Json* crew = leadership.tree.find(board_key(crew_prefix, id))) crew_.inherit(crew->get<Crew>());
     if (order.working > 0) latest_ = order.machines;
+    // That attempt started only once all earlier nodes had stopped.
+    const Json* const signal = leadership.tree.find(board_key(signal_prefix, id));
+    knows_earlier_ = !latest_.empty() && order.attempt == record_.attempts &&
+                     order.moment.timeline == record_.timeline && signal != nullptr &&
+                     signal->at("attempt") == order.attempt && signal->at("started");
     if (!latest_.empty()) {
       if (checkpointed_on_.empty()) placement_.prefer(latest_, order.working);
       last_failure_ = "the coordinator changed";

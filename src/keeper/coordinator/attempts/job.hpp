@@ -233,7 +233,8 @@ class Job {
   Instant latest_began_ = Instant::min();    // or the least, if an earlier coordinator began it
   Names latest_;                             // the machines of the latest attempt
   std::set<std::string> earlier_;  // those of earlier attempts, until their nodes are known to have stopped
-  Names checkpointed_on_;          // the machines that may have parts of the latest checkpoint
+  bool knows_earlier_ = !inherited_;  // otherwise an earlier coordinator may have run it anywhere
+  Names checkpointed_on_;             // the machines that may have parts of the latest checkpoint
   Shelter shelter_;
   Placement placement_;
   RestartPolicy restarts_{record_, placement_};

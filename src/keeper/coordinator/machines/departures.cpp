@@ -51,6 +51,7 @@ Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySeq
   for (const auto& [name, entry] : listed->items()) {
     const Leaver leaver = entry;
     if (leaver.stage == Leaver::Stage::replaced) replaced_.insert(name);
+    if (leaver.stage == Leaver::Stage::free) roster.note_free(leaver.boot);
     if (leaver.stage == Leaver::Stage::retiring && known_.contains(name)) roster.retire(name, true);
     if (leaver.stage != Leaver::Stage::retiring && !leaver.boot.empty()) noticed_[name] = leaver.boot;
   }
@@ -270,6 +271,7 @@ void Departures::release_drained() {
   const Account account = account_for(all_halt() ? Parting::halt : Parting::drain, drained);
   for (const std::string& name : drained) {
     const Need* const need = account.need_of(name);
+    if (need == nullptr) leadership_.roster.note_free(leaving_.at(name).boot);
     leaving_.at(name).need = need == nullptr ? "" : need->describe();
   }
 }

@@ -319,6 +319,9 @@ bool Roster::is_retiring(const std::string& name) const {
 
 bool Roster::is_leaving(const std::string& name) const {
   if (!is_retiring(name)) return false;
+  if (const Entry* const entry = find(name);
+      entry != nullptr && free_boots_.contains(entry->report.member.boot))
+    return true;
   // While its copies have nowhere to go, they count. If one machine stays, it shares them with one that has
   // notice.
   const auto stays = [this](const auto& each) {
@@ -327,8 +330,9 @@ bool Roster::is_leaving(const std::string& name) const {
   const auto first = std::ranges::find_if(entries_, stays);
   if (first != entries_.end() && std::any_of(std::next(first), entries_.end(), stays)) return true;
   if (retiring_.contains(name)) return count_staying() <= 1 && !retiring_.at(name).lingers;
-  const auto could_share = [](const auto& each) {
-    return each.second.state == "up" && each.second.has_notice();
+  const auto could_share = [this](const auto& each) {
+    return each.second.state == "up" && each.second.has_notice() &&
+           !free_boots_.contains(each.second.report.member.boot);
   };
   return first != entries_.end() && std::any_of(entries_.begin(), entries_.find(name), could_share);
 }

@@ -74,6 +74,8 @@ class Roster {
   // Gives a retiring machine the turn to stop, until it is forgotten or this is no longer repeated. Returns
   // whether a later coordinator would know that. Requires: no other machine is departing().
   [[nodiscard]] bool let_go(const std::string& name);
+  // The keeper with that boot has had notice, and is told that it may stop. So it gets no more copies.
+  void note_free(const std::string& boot) { free_boots_.insert(boot); }
   // Requires: the machine is not up.
   void forget(const std::string& name);
   // The same without the operator's word, so the machine may yet return, and is listed in dropped().
@@ -149,6 +151,7 @@ class Roster {
   };
   std::map<std::string, Retirement> retiring_;
   std::set<std::string> noticed_;  // and not down
+  std::set<std::string> free_boots_;
   struct Departure {
     std::string name;
     Instant until = Instant::max();
