@@ -1,0 +1,237 @@
+#include "sim_keeper/attempt.hpp"
+
+#include "keeper/rules/packed_layout.hpp"
+#include "sim_keeper/cluster.hpp"
+#include "sim_keeper/keeper.hpp"
+
+namespace troth::keeper::simulated {
+
+Attempt::Attempt(Keeper& keeper, Order order, std::size_t position)
+    : keeper_(keeper), order_(std::move(order)), position_(position) {}
+
+void Attempt::begin(Duration delay, std::function<void()> work) {
+  start_thread(keeper_.process, delay, [self = shared_from_this(), work = std::move(work)] {
+    if (!self->is_over_) work();
+  });
+}
+
+void Attempt::complain(Trouble trouble, std::string text) {
+  if (share_.verdict.trouble == Trouble::none) share_.verdict = {trouble, std::move(text)};
+  keeper_.report_soon();
+}
+
+void Attempt::prepare() {
+  keeper_.parts.begin_attempt(order_);
+  begin(dice().up_to(50ms), [this] {
+    for (const Part& part : keeper_.parts.of(order_.submission.id, order_.restore)) {
+      share_.parts.push_back({part.domain, "manifest"});
+      share_.part_bytes.push_back(1);
+      if (part.saver == keeper_.self.name) share_.own_parts.push_back(part.domain);
+    }
+    if (position_ < order_.working) {
+      try {
+        keeper_.files.obtain(order_.submission.program.hash, order_.holders);
+      } catch (const std::runtime_error& error) {
+        return complain(Trouble::no_input, error.what());
+      }
+      share_.domains = {{keeper_.self.address, keeper_.self.name}};
+    }
+    share_.domain_memory_bytes = keeper_.self.memory_bytes;
+    share_.prepared = true;
+    keeper_.report_soon();
+  });
+}
+
+void Attempt::follow_layout(const Json& packed) {
+  if (!share_.prepared || partners_ || packed.at("attempt") != order_.attempt) return;
+  const Layout layout = unpack_layout(packed, order_, {});
+  partners_.emplace();
+  for (const std::uint32_t partner : layout.partners.at(position_))
+    partners_->push_back(order_.machines.at(partner));
+  if (position_ >= order_.working) return;
+  begin(dice().up_to(dice().one_in(10) ? 4s : 50ms), [this, restore = layout.restore] {
+    std::vector<Part> loaded = keeper_.parts.of(order_.submission.id, order_.restore);
+    std::erase_if(loaded, [&](const Part& part) {
+      return restore.empty() || restore.at(part.domain).domain != position_;
+    });
+    if (std::ssize(loaded) < std::ranges::count(restore, position_, &launch::Part::domain))
+      violation(keeper_.self.name + " is to load a part that it lacks");
+    start_nodes(!restore.empty());
+    for (const Part& part : loaded) (void)copy(part);
+  });
+}
+
+void Attempt::start_nodes(bool restores) {
+  Monitor& monitor = keeper_.cluster.monitor;
+  monitor.on_start(keeper_.process, order_, began_);
+  share_.started = true;
+  share_.identity = identity;
+  share_.pids = {1};
+  keeper_.report_soon();
+  if (position_ > 0) return;
+  if (!restores) monitor.on_start_from_root(order_);
+  const Work work = restores ? monitor.work_at(order_.restore) : Work();
+  share_.restored_tasks = work.steps;
+  next_cut_ = now() + dice().up_to(2s);
+  begin({}, [this, work] { lead(work); });
+}
+
+void Attempt::end_nodes() {
+  share_.pids.clear();
+  keeper_.cluster.monitor.on_stop(keeper_.process, order_);
+}
+
+void Attempt::follow(const Signal& signal) {
+  if (signal.attempt != order_.attempt) return;
+  const Signal before = std::exchange(signal_, signal);
+  if (signal.paused && !before.paused && position_ == 0) tally_.final_epoch = epoch_ + 1;
+  const auto audit = [this](bool Share::*flag) {
+    begin(dice().up_to(dice().one_in(10) ? 2s : 20ms), [this, flag] {
+      share_.*flag = true;
+      keeper_.report_soon();
+    });
+  };
+  if (signal.failing && !before.failing) audit(&Share::audited);
+  if (!signal.finishing || before.finishing) return;
+  end_nodes();
+  audit(&Share::measured);
+}
+
+// Any other machine of the attempt takes the copy that its partners refuse.
+bool Attempt::copy(const Part& part) const {
+  std::size_t copies = 0;
+  for (const std::string& partner : *partners_) copies += keeper_.parts.give(partner, order_, part) ? 1 : 0;
+  for (auto other = order_.machines.begin(); copies == 0 && other != order_.machines.end() && !is_over_;
+       ++other)
+    copies += *other != keeper_.self.name && keeper_.parts.give(*other, order_, part) ? 1 : 0;
+  return copies > 0 || partners_->empty();
+}
+
+void Attempt::save(const Part& part) {
+  keeper_.parts.add(order_.submission.id, order_.token, part);
+  const std::int64_t epoch = part.checkpoint.epoch;
+  if (!copy(part)) {
+    tally_.failed_epoch = tally_.uncopied_epoch = std::max(tally_.failed_epoch, epoch);
+  } else if (epoch > tally_.epoch) {
+    mark_safe(tally_, epoch, position_);
+  }
+  keeper_.send_tallies();
+}
+
+Attempt* Attempt::peer(std::size_t position) const {
+  const Machine& machine = keeper_.cluster.machines.at(order_.machines[position]);
+  if (machine.keeper == nullptr || machine.keeper->process.paused_until > now() ||
+      !Network::joins(&machine, keeper_.process.machine))
+    return nullptr;
+  Attempt* const attempt = machine.keeper->attempt_of(order_.submission.id);
+  return attempt != nullptr && attempt->order_.token == order_.token && attempt->share_.started ? attempt
+                                                                                                : nullptr;
+}
+
+void Attempt::cut_if_due(const Work& work) {
+  const std::int64_t settled =
+      std::max({signal_.committed.token == order_.token ? signal_.committed.epoch : 0,
+                signal_.abandoned_epoch, std::int64_t{0}});
+  if (!order_.submission.checkpoints || settled < epoch_ || (now() < next_cut_ && !signal_.paused)) return;
+  next_cut_ = now() + dice().up_to(6s);
+  const Checkpoint checkpoint{order_.attempt, ++epoch_, order_.working, order_.token};
+  for (std::uint32_t position = 0; position < order_.working; ++position) {
+    Attempt& each = *peer(position);
+    each.begin(dice().up_to(50ms), [&each, part = Part{checkpoint, position, order_.machines[position],
+                                                       work}] { each.save(part); });
+  }
+}
+
+void Attempt::lead(Work work) {
+  const Program program = Program::of(order_.submission);
+  for (; !is_over_ && share_.result.hash.empty() && share_.verdict.trouble == Trouble::none;
+       sleep_for(tick_period)) {
+    std::size_t reached = 0;
+    while (reached < order_.working && peer(reached) != nullptr) ++reached;
+    if (reached < order_.working) continue;
+    cut_if_due(work);
+    if (signal_.paused) continue;
+    if (program.awaits_mail(work)) {
+      work.messages.size() == work.files ? read_message(work) : emit_file(work);
+    } else if (work.steps < program.steps) {
+      ++work.steps;
+      ++tally_.tasks;
+    } else {
+      make_result(work);
+    }
+  }
+}
+
+// An empty object if no coordinator has answered.
+Json Attempt::ask_about_mail(const std::string& type, Json request) const {
+  request.update(
+      {{"job", order_.submission.id}, {"life", order_.life}, {"timeline", order_.moment.timeline}});
+  try {
+    const Network& network = keeper_.cluster.network;
+    Json answer = network.call(keeper_.self.address, type, request, 2s);
+    if (answer.contains("redirect")) answer = network.call(answer["redirect"], type, request, 2s);
+    return answer.contains("try_others") ? Json::object() : answer;
+  } catch (const std::runtime_error&) {
+    return Json::object();
+  }
+}
+
+void Attempt::read_message(Work& work) {
+  const Json answer = ask_about_mail("letters", {{"emitted", false}, {"name", letter_name(work.files)}});
+  for (const Letter& letter : answer.value("letters", std::vector<Letter>())) {
+    keeper_.cluster.monitor.on_shown(order_.submission.id, letter.blob);
+    try {
+      keeper_.files.obtain(letter.blob.hash, letter.addresses);
+      keeper_.process.machine->disk.cache.erase(letter.blob.hash);
+      work.messages.push_back(letter.blob.hash);
+    } catch (const std::runtime_error&) {
+      if (letter.may_be_lost) complain(Trouble::failed, lost_letter_error(false, letter.name));
+    }
+  }
+}
+
+void Attempt::emit_file(Work& work) {
+  const std::string name = letter_name(work.files);
+  const FilePointer file =
+      make_letter(order_.submission.id, order_.life, true, name, text_after(work.messages));
+  keeper_.files.cache(file);
+  const Json answer = ask_about_mail("post", {{"emitted", true},
+                                              {"letters", std::vector{Letter{name, file->blob()}}},
+                                              {"from", keeper_.self.name},
+                                              {"identity", identity}});
+  if (answer.contains("objection")) complain(Trouble::failed, answer["objection"]);
+  if (!answer.contains("kept")) return;
+  keeper_.cluster.monitor.on_shown(order_.submission.id, file->blob());
+  keeper_.process.machine->disk.cache.erase(file->blob().hash);
+  ++work.files;
+}
+
+void Attempt::make_result(const Work& work) {
+  const Program program = Program::of(order_.submission);
+  Stray header;
+  for (const bool is_emitted : {false, true}) {
+    if (program.letters == 0) break;
+    const Json answer = ask_about_mail("letters", {{"emitted", is_emitted}, {"after", 0}, {"at_once", true}});
+    if (!answer.contains("letters")) return;
+    for (const Letter& letter : answer["letters"].get<std::vector<Letter>>())
+      (is_emitted ? header.emitted : header.sent)[letter.name] = letter.blob.hash;
+  }
+  if (program.has_segment) {
+    const Attempt* const writer = peer(order_.working - 1);
+    if (writer == nullptr) return;
+    const FilePointer segment = make_segment(order_);
+    writer->keeper_.files.cache(segment);
+    header.segments = {segment->blob()};
+    share_.segments = {{segment->blob(), writer->keeper_.self.name}};
+  }
+  // Later attempts pad it, as a real keeper does if its hash has been deleted.
+  const FilePointer result = simulated::make_result(
+      order_, std::move(header), text_after(work.messages) + std::string(order_.attempt / 4, '\n'));
+  keeper_.files.cache(result);
+  keeper_.cluster.monitor.on_result(result, work);
+  share_.result = result->blob();
+  share_.figures = Json::object();
+  keeper_.report_soon();
+}
+
+}  // namespace troth::keeper::simulated

@@ -1,0 +1,59 @@
+// One machine's share of a modelled attempt. The root's does all the work of program.hpp, but only while
+// every working machine runs and can reach it. Each saves a part at every cut.
+#pragma once
+
+#include "sim_keeper/program.hpp"
+
+namespace troth::keeper::simulated {
+
+class Attempt : public std::enable_shared_from_this<Attempt> {
+ public:
+  static constexpr const char* identity = "model";  // of all nodes
+
+  Attempt(Keeper& keeper, Order order, std::size_t position);
+
+  void prepare();
+  // Repeats are harmless.
+  void follow_layout(const Json& packed);
+  void follow(const Signal& signal);
+  // It has been told to stop, though its nodes may take a while to.
+  void abandon() { is_over_ = true; }
+  void end_nodes();
+
+  [[nodiscard]] const Order& order() const { return order_; }
+  [[nodiscard]] const Share& share() const { return share_; }
+  [[nodiscard]] const Tally& tally() const { return tally_; }
+
+ private:
+  // Runs that on a thread of its own, after `delay`, unless the attempt is over by then.
+  void begin(Duration delay, std::function<void()> work);
+  void complain(Trouble trouble, std::string text);
+  void start_nodes(bool restores);
+  void save(const Part& part);
+  [[nodiscard]] bool copy(const Part& part) const;
+
+  // These are the root's.
+  void lead(Work work);
+  // Null unless it runs, and can be reached.
+  [[nodiscard]] Attempt* peer(std::size_t position) const;
+  void cut_if_due(const Work& work);
+  // These make one try.
+  void read_message(Work& work);
+  void emit_file(Work& work);
+  void make_result(const Work& work);
+  [[nodiscard]] Json ask_about_mail(const std::string& type, Json request) const;
+
+  Keeper& keeper_;
+  const Order order_;
+  const std::size_t position_;
+  Share share_{.token = order_.token};
+  Tally tally_{.attempt = order_.attempt};
+  Signal signal_;
+  std::optional<Names> partners_;  // none until it is laid out
+  const Instant began_ = now();
+  bool is_over_ = false;
+  std::int64_t epoch_ = 0;  // of the latest cut
+  Instant next_cut_;
+};
+
+}  // namespace troth::keeper::simulated

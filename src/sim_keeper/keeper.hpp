@@ -1,0 +1,62 @@
+// A modelled keeper, from its start until it dies. It obeys the board, reports, and answers requests. When it
+// is elected, it runs the real Coordinator.
+#pragma once
+
+#include "sim_keeper/attempt.hpp"
+#include "sim_keeper/board.hpp"
+#include "sim_keeper/file_keeper.hpp"
+#include "sim_keeper/office.hpp"
+#include "sim_keeper/part_keeper.hpp"
+
+namespace troth::keeper::simulated {
+
+struct Cluster;
+
+class Keeper {
+ public:
+  // It is the current process.
+  explicit Keeper(Cluster& its_cluster);
+
+  // On a thread of its process. It may block, and throws to refuse.
+  [[nodiscard]] Json serve(const Json& request);
+  void give_notice(Duration grace);
+  // The coordinator has said that it may stop.
+  [[nodiscard]] bool is_let_go() const { return is_let_go_; }
+  // It has found that a kept file is gone.
+  void note_damage();
+
+  [[nodiscard]] Attempt* attempt_of(const std::string& job) const;
+  void report_soon() { reporter_.request(); }
+  void send_tallies() { board.send_up(std::nullopt, tallies()); }
+
+  Cluster& cluster;
+  Process& process = current_process();
+  const Member self;
+  Loop loop;
+  Board board;
+  FileKeeper files;
+  PartKeeper parts;
+  Office office{*this};
+
+ private:
+  struct Job {
+    std::string token;
+    std::shared_ptr<Attempt> attempt;
+    bool is_stopping = false;  // that attempt
+  };
+
+  void tick();
+  void on_board(const Names& keys);
+  void follow(const std::string& id);
+  void stop_attempt(const std::string& id, bool at_once);
+  void send_report();
+  [[nodiscard]] Tallies tallies() const;
+
+  Report report_{.member = self};
+  Deferred reporter_{loop, [this] { send_report(); }};
+  std::map<std::string, Job> jobs_;
+  std::string timeline_;
+  bool is_let_go_ = false;
+};
+
+}  // namespace troth::keeper::simulated

@@ -1,0 +1,60 @@
+#include "sim_keeper/part_keeper.hpp"
+
+#include "sim_keeper/monitor.hpp"
+
+namespace troth::keeper::simulated {
+
+std::vector<Part> PartKeeper::of(const std::string& job, const Checkpoint& checkpoint) const {
+  std::vector<Part> parts;
+  for (auto [next, end] = machine_.disk.parts.equal_range(job); next != end; ++next) {
+    if (next->second.checkpoint == checkpoint) parts.push_back(next->second);
+  }
+  return parts;
+}
+
+void PartKeeper::begin_attempt(const Order& order) {
+  tokens_[order.submission.id] = order.token;
+  std::erase_if(machine_.disk.parts, [&](const auto& each) {
+    return each.first == order.submission.id && each.second.checkpoint != order.restore;
+  });
+}
+
+void PartKeeper::add(const std::string& job, const std::string& token, const Part& part) {
+  if (tokens_[job] != token) throw Refusal("the attempt is over");
+  if (std::ranges::count(of(job, part.checkpoint), part.domain, &Part::domain) == 0)
+    machine_.disk.parts.emplace(job, part);
+  monitor_.on_part(machine_, part);
+}
+
+void PartKeeper::collect(const std::string& job, const Signal& signal) {
+  const auto age_of = [](const Checkpoint& each) { return std::pair(each.attempt, each.epoch); };
+  std::erase_if(machine_.disk.parts, [&](const auto& each) {
+    const Checkpoint& own = each.second.checkpoint;
+    const bool is_abandoned =
+        own.attempt == signal.attempt && own.epoch <= signal.abandoned_epoch && own != signal.committed;
+    return each.first == job && (is_abandoned || age_of(own) < age_of(signal.committed));
+  });
+}
+
+bool PartKeeper::give(const std::string& address, const Order& order, const Part& part) const try {
+  network_.call(address, "copy", {{"job", order.submission.id}, {"attempt", order.token}, {"part", part}});
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void PartKeeper::give_part(const Json& request) const {
+  const std::vector<Part> parts = of(request.at("job"), request.at("checkpoint"));
+  const auto part = std::ranges::find(parts, request.at("part").get<std::uint32_t>(), &Part::domain);
+  if (part == parts.end()) throw Refusal("it has no such part");
+  network_.call(request.at("address"), "copy",
+                {{"job", request["job"]}, {"attempt", request.at("attempt")}, {"part", *part}});
+}
+
+Json PartKeeper::reread_parts(const Json& request) const {
+  Json domains = Json::array();
+  for (const Part& part : of(request.at("job"), request.at("checkpoint"))) domains.push_back(part.domain);
+  return {{"parts", domains}};
+}
+
+}  // namespace troth::keeper::simulated

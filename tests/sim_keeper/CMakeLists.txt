@@ -1,0 +1,5 @@
+add_test(NAME coordinator_seeds COMMAND troth-sim-keeper --seeds 2000 --jobs 3)
+set_tests_properties(coordinator_seeds PROPERTIES TIMEOUT 900 PROCESSORS 3)
+add_test(NAME coordinator_seeds_of_many_machines COMMAND troth-sim-keeper --machines 100 --seeds 20)
+set_tests_properties(coordinator_seeds_of_many_machines PROPERTIES TIMEOUT 900)
+troth_cluster_test(coordinator_replays -m unittest -v test_replays)

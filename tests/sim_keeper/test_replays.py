@@ -1,0 +1,29 @@
+"""A seed is of use only if it decides the whole run, and if runs reach what the checks are about."""
+
+import os
+import pathlib
+import subprocess
+import unittest
+
+SIMULATOR = pathlib.Path(os.environ["TROTH_BIN"]) / "troth-sim-keeper"
+
+
+def run(*arguments: object) -> str:
+    return subprocess.check_output([SIMULATOR, *map(str, arguments)], text=True)
+
+
+def trace(*arguments: object) -> list[str]:
+    return [line for line in run("--trace", *arguments).splitlines() if ": " in line]
+
+
+class ReplayTest(unittest.TestCase):
+    def test_a_seed_gives_the_same_run_alone_as_after_others(self) -> None:
+        traces = [trace("--seed", seed) for seed in range(1, 21)]
+        self.assertEqual(trace("--seeds", 20), sum(traces, []))
+        self.assertNotEqual(traces[0], traces[1])
+
+    def test_runs_reach_every_kind_of_event(self) -> None:
+        counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 100).splitlines())
+        for event in ("checkpoints", "disks changed", "emitted files", "go back", "holds", "jobs cancelled",
+                      "jobs deleted", "jobs done", "machines let go", "messages"):
+            self.assertIn(event, counts)
