@@ -21,7 +21,7 @@ constexpr Duration unfit_pause = 200ms;
 constexpr Duration repeated_failure_pause = 10min;
 
 std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
-  static const std::regex form("https://([A-Za-z0-9._-]+:[0-9]{1,5})/?");
+  static const std::regex form("https://([A-Za-z0-9._-]{1,255}:[0-9]{1,5})/?");
   std::vector<std::string> endpoints;
   for (const std::string& url : urls) {
     std::smatch parts;

@@ -45,7 +45,7 @@ foreach(guest IN LISTS guests)
   set_target_properties(${guest} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 endforeach()
 
-foreach(suite blas continue copies doctor drafts plugins resume run_upkeep ssh ssh_losses ssh_refusals surroundings)
+foreach(suite blas continue copies doctor drafts large_site plugins resume run_upkeep ssh ssh_losses ssh_refusals surroundings)
   troth_cluster_test(launching_${suite}_test -m unittest -v test_${suite})
 endforeach()
 if(NOT TROTH_SANITIZE)

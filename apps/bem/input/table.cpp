@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <limits>
-#include <regex>
+#include <locale>
 #include <utility>
 
 #include "bem/input/names.hpp"
@@ -96,8 +96,16 @@ bool Table::may_be_damaged_row(const Record& record) const {
 
 // One name for each column, or none. A header need not use the data's separator.
 std::vector<std::string> Table::split_names(const Line& line) const {
-  const std::string tabbed =
-      std::regex_replace(line.text.substr(0, longest_header), std::regex("[ \t]{2,}"), "\t");
+  // Each run of two blanks or more is one tab.
+  std::string tabbed;
+  for (const char letter : line.text.substr(0, longest_header)) {
+    if (!tabbed.empty() && std::isblank(letter, std::locale::classic()) &&
+        std::isblank(tabbed.back(), std::locale::classic())) {
+      tabbed.back() = '\t';
+    } else {
+      tabbed += letter;
+    }
+  }
   std::vector<std::string> labelled;
   const std::string_view text = line.text;
   for (const auto& [spelling, separator] : {std::pair(text, dialect().separator),

@@ -6,8 +6,8 @@
 #include <sys/statvfs.h>
 #include <sys/vfs.h>
 
+#include <bit>
 #include <cstring>
-#include <regex>
 
 #include "base/limits.hpp"
 #include "catalog/child_process.hpp"
@@ -117,6 +117,32 @@ void check_limits(std::vector<Finding>& findings, const keeper::Shape& shape, st
   }
 }
 
+// One of the kernel's, or 0 where it is hidden, as in a container.
+std::size_t network_setting(const std::string& path) {
+  return std::strtoul(keeper::read_text("/proc/sys/net/" + path).value_or("").c_str(), nullptr, 10);
+}
+
+// Any host may have to talk to all the others at once, and the first does as they join.
+void check_network(std::vector<Finding>& findings, std::size_t hosts) {
+  constexpr std::size_t strangers = 128;  // routers, file servers and the like
+  const std::size_t ample = std::bit_ceil(2 * hosts);
+  if (const std::size_t most = network_setting("ipv4/neigh/default/gc_thresh3"); most != 0) {
+    findings.push_back(judge(
+        hosts + strangers <= most, Grade::warning, "neighbours",
+        fmt::format("the kernel keeps at most {}, for {} host(s)", most, hosts),
+        fmt::format(
+            "if they share a subnet, healthy ones will seem dead; on each, as root, run: sysctl "
+            "net.ipv4.neigh.default.gc_thresh2={} net.ipv4.neigh.default.gc_thresh3={} (or net.ipv6...)",
+            ample, 2 * ample)));
+  }
+  if (const std::size_t most = network_setting("core/somaxconn"); most != 0) {
+    findings.push_back(
+        judge(hosts <= most, Grade::warning, "callers",
+              fmt::format("at most {} can wait at a port, for {} host(s)", most, hosts),
+              fmt::format("a start will be slow; as root, run: sysctl net.core.somaxconn={}", ample)));
+  }
+}
+
 void check_memory(std::vector<Finding>& findings, const keeper::Shape& shape) {
   const std::uint64_t usable = usable_memory_bytes();
   const std::uint64_t budget = shape.domain_memory_bytes * shape.domains;
@@ -203,18 +229,20 @@ Finding check_etcd(const keeper::Config& config, std::size_t machines) {
   const std::optional<fs::path> program = catalog::find_program(config.etcd_program);
   if (!program) return {otherwise, "etcd", "not found", remedy};
   const std::string version = catalog::etcd_version(*program, fs::temp_directory_path());
-  static const std::regex tested(R"(3\.[45]\..*)");
-  return judge(std::regex_match(version, tested) && catalog::objection_to_etcd(version).empty(), otherwise,
-               "etcd", fmt::format("{}, version {}", program->string(), version), remedy);
+  const bool is_tested = version.starts_with("3.4.") || version.starts_with("3.5.");
+  return judge(is_tested && catalog::objection_to_etcd(version).empty(), otherwise, "etcd",
+               fmt::format("{}, version {}", program->string(), version), remedy);
 }
 
 }  // namespace
 
-std::vector<Finding> check_host(const fs::path& disk, const Json& settings, std::size_t machines) {
+std::vector<Finding> check_host(const fs::path& disk, const Json& settings, std::size_t machines,
+                                std::size_t hosts) {
   const auto config = settings.get<keeper::Config>();
   const keeper::Shape shape = keeper::shape_of(config, usable_cores(), usable_memory_bytes());
   std::vector<Finding> findings = find_obstacles(disk, config, machines);
-  check_limits(findings, shape, machines);
+  check_limits(findings, shape, std::max(machines, hosts));
+  check_network(findings, hosts);
   check_memory(findings, shape);
   check_disk(findings, nearest_existing(disk), shape);
   if (!config.checkpoint_dir.empty()) findings.push_back(check_checkpoint_dir(config.checkpoint_dir));

@@ -15,9 +15,9 @@ struct Finding {
 };
 TROTH_JSON(Finding, grade, subject, fact, remedy)
 
-// `disk` need not exist yet. `settings` are fields of keeper::Config.
+// `disk` need not exist yet. `settings` are fields of keeper::Config. `hosts` are those of the whole cluster.
 [[nodiscard]] std::vector<Finding> check_host(const fs::path& disk, const Json& settings,
-                                              std::size_t machines);
+                                              std::size_t machines, std::size_t hosts);
 
 // Throws if no job could run on this host, however often it was tried.
 void require_fit(const fs::path& disk, const keeper::Config& config, std::size_t machines);

@@ -6,6 +6,7 @@
 #include "cli/launch/host.hpp"
 #include "cli/launch/remote_cluster.hpp"
 #include "cli/launch/slurm.hpp"
+#include "cli/launch/slurm_allocation.hpp"
 #include "cli/launch/slurm_memory.hpp"
 #include "cli/options.hpp"
 #include "control/plain_dial.hpp"
@@ -30,9 +31,9 @@ Finding dial(const std::string& name, const std::string& address) {
 // Three rounds: its findings; where it listens; and which of the others it reaches.
 void serve_doctor(const Json& greeting) {
   const Json& settings = greeting.at("settings");
-  tell_launcher(
-      {{"hint", ssh_hint()},
-       {"findings", check_host(greeting.at("disk").get<std::string>(), settings, greeting.at("machines"))}});
+  const std::size_t hosts = greeting.at("machines");
+  tell_launcher({{"hint", ssh_hint()},
+                 {"findings", check_host(greeting.at("disk").get<std::string>(), settings, hosts, hosts)}});
   const std::optional<Json> hints = hear_launcher();
   if (!hints) return;
   const std::string host = choose_address(settings, ssh_hint(), hints->at("hints"));
@@ -132,7 +133,8 @@ int run_doctor(const ClusterOptions& options) {
   if (options.hosts.empty()) {
     Json settings = options.settings;
     settings["machines_on_host"] = std::max(options.machines, 1U);
-    report[""] = check_host(disk, settings, settings["machines_on_host"]);
+    report[""] = check_host(disk, settings, settings["machines_on_host"],
+                            std::stoul(slurm_variable("SLURM_JOB_NUM_NODES", "1")));
   } else {
     check_hosts(options, disk, report);
   }

@@ -87,7 +87,7 @@ class Task {
       : step_(step),
         cluster_(cluster),
         out_(std::move(out)),
-        meeting_(fs::absolute(cluster.dir / name_meeting(step, cluster.disk)), step.task),
+        meeting_(fs::absolute(cluster.dir / name_meeting(step, cluster.disk)), step.task, step.tasks),
         lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
 
   int run(const JobOptions& job, const Reporter& report) {
@@ -152,7 +152,8 @@ class Task {
   // note.
   [[nodiscard]] bool await_first(const std::string& note, const Json& stale = {}) {
     const auto has_come = [&] { return meeting_.read(note).value_or(stale) != stale; };
-    for (Instant next_look = now(); !has_come(); meeting_.pause()) {
+    const Instant began = now();
+    for (Instant next_look = began; !has_come(); meeting_.pause(began)) {
       if ((step_.task >= watchers && stale.is_null()) || now() < next_look) continue;
       next_look = now() + stall_check_interval;
       if (is_lost(0, allocated_nodes())) return has_come();
@@ -279,8 +280,9 @@ class Task {
     const auto goes_first = [&](const Json& machine) {
       return machine.at("state") == "up" && earlier.contains(machine.at("name"));
     };
+    const Instant began = now();
     for (bool waiting = !earlier.empty(); waiting;) {
-      for (const Instant next = now() + 1s * step_.task; now() < next;) meeting_.pause();
+      for (const Instant next = now() + 1s * step_.task; now() < next;) meeting_.pause(began);
       const Json status = status_of(client);
       // To a node that is cut off, all the others seem down.
       const bool is_sure =
@@ -318,7 +320,7 @@ class Task {
     if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
     // This keeper may hold a copy that the reporter is fetching. If that task dies, report after all.
     if (!meeting_.claim_report()) {
-      for (const Instant deadline = now() + meeting_limit; now() < deadline;) meeting_.pause();
+      for (const Instant began = now(); now() < began + meeting_limit;) meeting_.pause(began);
     }
     output_.reset();
     reported_for_ = {plan_.nodes.front(), plan_.order.join.front()};

@@ -109,11 +109,27 @@ Names ask_slurm(Names command) {
   return keeper::read_addresses(output.path());
 }
 
+Names nodes_in(std::string_view list) {
+  constexpr std::size_t long_argument = 32 << 10;  // Linux takes none of 128 KiB
+  Names nodes;
+  while (!list.empty()) {
+    std::size_t end = 0;
+    for (bool in_range = false; end < list.size() && (end < long_argument || in_range || list[end] != ',');
+         ++end)
+      in_range = list[end] == '[' || (in_range && list[end] != ']');
+    const Names some = ask_slurm({"scontrol", "show", "hostnames", std::string(list.substr(0, end))});
+    // A part would make the rest seem lost.
+    if (some.empty()) return {};
+    nodes.insert(nodes.end(), some.begin(), some.end());
+    list.remove_prefix(std::min(end + 1, list.size()));
+  }
+  return nodes;
+}
+
 Names allocated_nodes() {
   const Names list = ask_slurm({"squeue", "--noheader", "--jobs", slurm_job_name(), "--format=%N"});
   Names nodes;
-  for (const std::string& ranges : list)
-    std::ranges::copy(ask_slurm({"scontrol", "show", "hostnames", ranges}), std::back_inserter(nodes));
+  for (const std::string& ranges : list) std::ranges::copy(nodes_in(ranges), std::back_inserter(nodes));
   return nodes;
 }
 

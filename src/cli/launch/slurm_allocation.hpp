@@ -24,6 +24,9 @@ TROTH_JSON(SlurmStart, cluster, job, restarts)
 // The words that one of Slurm's commands prints, or none if it fails or hangs.
 Names ask_slurm(Names command);
 
+// The names in a list such as "a[1-3],b", or none if Slurm does not say.
+[[nodiscard]] Names nodes_in(std::string_view list);
+
 // The nodes that the allocation still has, or none if Slurm does not say.
 [[nodiscard]] Names allocated_nodes();
 

@@ -13,10 +13,29 @@ namespace {
 constexpr Duration parting_limit = 5s;
 constexpr Duration absence_limit = 30s;
 constexpr Duration poll_interval = 50ms;
+// One server answers every task's looks. So in a long wait they make about 500 a second, however many they
+// are.
+constexpr Duration pause_for_each_task = 2500us;
+
+// The first few stay alert, since they stand in for the first.
+Duration longest_pause(std::uint32_t task, std::uint32_t tasks) {
+  return std::max(poll_interval, std::min(poll_interval * task, pause_for_each_task * tasks));
+}
+
+void sleep_unless_interrupted(Duration time) {
+  for (; time > 0s; time -= poll_interval) {
+    std::this_thread::sleep_for(std::min(time, poll_interval));
+    check_interrupt();
+  }
+}
 
 }  // namespace
 
-Meeting::Meeting(fs::path folder, std::uint32_t task) : folder_(std::move(folder)), own_(note_of(task)) {
+Meeting::Meeting(fs::path folder, std::uint32_t task, std::uint32_t tasks)
+    : folder_(std::move(folder)),
+      own_(note_of(task)),
+      longest_pause_(longest_pause(task, tasks)),
+      parting_limit_(parting_limit + longest_pause(tasks, tasks)) {
   make_durable_folder(folder_.parent_path());
   struct stat state {};
   if ((::mkdir(folder_.c_str(), S_IRWXU) != 0 && errno != EEXIST) || ::lstat(folder_.c_str(), &state) != 0)
@@ -27,7 +46,7 @@ Meeting::Meeting(fs::path folder, std::uint32_t task) : folder_(std::move(folder
 
 Meeting::~Meeting() {
   keeper::discard(folder_ / own_);
-  for (const Instant deadline = now() + parting_limit; ended_here_ && anyone_left() && now() < deadline;)
+  for (const Instant deadline = now() + parting_limit_; ended_here_ && anyone_left() && now() < deadline;)
     std::this_thread::sleep_for(poll_interval);
   if (ended_here_ || !anyone_left()) keeper::discard(folder_);
 }
@@ -54,7 +73,7 @@ std::optional<Json> Meeting::read(const std::string& name) const {
 }
 
 Json Meeting::await(const std::string& name, Instant deadline) const {
-  for (;; pause()) {
+  for (const Instant began = now();; pause(began)) {
     if (std::optional<Json> note = read(name)) return *note;
     if (now() > deadline) {
       throw std::runtime_error(fmt::format(
@@ -65,9 +84,8 @@ Json Meeting::await(const std::string& name, Instant deadline) const {
   }
 }
 
-void Meeting::pause() const {
-  std::this_thread::sleep_for(poll_interval);
-  check_interrupt();
+void Meeting::pause(Instant began) const {
+  sleep_unless_interrupted(std::clamp((now() - began) / 8, poll_interval, longest_pause_));
   leave_if_finished();
 }
 
@@ -88,14 +106,13 @@ void Meeting::finish(const Json& outcome) {
 
 bool Meeting::is_finished() const {
   // Counting tries keeps a pause of this process from using up the time.
-  for (auto tries = absence_limit / poll_interval; !is_given_up_;
-       std::this_thread::sleep_for(poll_interval)) {
+  for (auto tries = absence_limit / longest_pause_; !is_given_up_;) {
     if (read("finished")) return true;
     if (std::error_code unknown; handle_.get() < 0 || fs::exists(folder_ / own_, unknown) || unknown)
       return false;
     // The task that ends the run removes every note.
-    if (::faccessat(handle_.get(), own_.c_str(), F_OK, 0) != 0 || --tries == 0) is_given_up_ = true;
-    if (!is_given_up_) check_interrupt();
+    if (::faccessat(handle_.get(), own_.c_str(), F_OK, 0) != 0 || --tries <= 0) is_given_up_ = true;
+    if (!is_given_up_) sleep_unless_interrupted(longest_pause_);
   }
   return true;
 }

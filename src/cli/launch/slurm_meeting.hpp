@@ -13,7 +13,7 @@ struct Finished {};
 
 class Meeting {
  public:
-  Meeting(fs::path folder, std::uint32_t task);
+  Meeting(fs::path folder, std::uint32_t task, std::uint32_t tasks);
   // The last to leave removes the folder, and the task that ended the run does so for any that died.
   ~Meeting();
   Meeting(const Meeting&) = delete;
@@ -30,8 +30,9 @@ class Meeting {
   [[nodiscard]] bool has(const std::string& name) const;
   [[nodiscard]] Json await(const std::string& name, Instant deadline) const;
 
-  // Throws Finished or Interrupted.
-  void pause() const;
+  // For a wait that `began` then. The longer it has been, the longer the pause. Throws Finished or
+  // Interrupted.
+  void pause(Instant began) const;
   // Throws Finished.
   void leave_if_finished() const;
 
@@ -47,6 +48,8 @@ class Meeting {
 
   fs::path folder_;
   std::string own_;
+  Duration longest_pause_;  // of this task
+  Duration parting_limit_;
   keeper::Descriptor handle_;  // of the folder, wherever it goes; open once this task has arrived
   bool ended_here_ = false;
   mutable std::atomic<bool> is_given_up_ = false;

@@ -1,9 +1,9 @@
 #include "cli/launch/slurm_memory.hpp"
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
+#include <boost/algorithm/string/split.hpp>
 #include <cmath>
-#include <regex>
 
 #include "cli/launch/slurm_allocation.hpp"
 
@@ -14,38 +14,42 @@ namespace {
 constexpr const char* per_node = "SLURM_MEM_PER_NODE";
 constexpr const char* per_cpu = "SLURM_MEM_PER_CPU";
 
+// Of the first word that is NAME=VALUE, or "". A value may list every node, and std::regex would overflow the
+// stack on it.
+std::string value_in(const Names& words, const std::string& name) {
+  const auto found = std::ranges::find_if(
+      words, [key = name + '='](const std::string& word) { return word.starts_with(key); });
+  return found == words.end() ? "" : found->substr(name.size() + 1);
+}
+
+// A size is in MiB. 0 for "".
+double amount(const std::string& text) {
+  char* unit = nullptr;
+  const double number = std::strtod(text.c_str(), &unit);
+  return std::ldexp(number, 10 * static_cast<int>(std::string_view("GTP").find(*unit) + 1));  // npos + 1 is 0
+}
+
 // What scontrol shows of a job or a step.
 class Shown {
  public:
-  Shown(const char* kind, const std::string& id)
-      : text_(fmt::format(" {}", fmt::join(ask_slurm({"scontrol", "show", kind, id}), " "))) {}
+  Shown(const char* kind, const std::string& id) : words_(ask_slurm({"scontrol", "show", kind, id})) {}
 
-  // Of the first field whose name matches, or "".
-  [[nodiscard]] std::string field(const std::string& name) const {
-    std::smatch found;
-    return std::regex_search(text_, found, std::regex(" " + name + "=(\\S+)")) ? found.str(1) : "";
-  }
-
-  // A size is in MiB. 0 if there is no such field.
-  [[nodiscard]] double amount(const std::string& name) const {
-    const std::string text = field(name);
-    char* unit = nullptr;
-    const double number = std::strtod(text.c_str(), &unit);
-    return std::ldexp(number,
-                      10 * static_cast<int>(std::string_view("GTP").find(*unit) + 1));  // npos + 1 is 0
-  }
+  [[nodiscard]] std::string field(const std::string& name) const { return value_in(words_, name); }
 
   [[nodiscard]] double total(const std::string& resource) const {
-    return amount("(?:Alloc)?TRES=(?:\\S*,)?" + resource);
+    const std::string list = field(field("AllocTRES").empty() ? "TRES" : "AllocTRES");
+    Names resources;
+    boost::split(resources, list, [](char letter) { return letter == ','; });
+    return amount(value_in(resources, resource));
   }
 
  private:
-  std::string text_;
+  Names words_;
 };
 
 std::pair<std::string, std::string> limit_in(const Shown& job, const std::string& id) {
   const bool is_per_cpu = !job.field("MinMemoryCPU").empty();
-  double mebibytes = job.amount("MinMemory(?:CPU|Node)");
+  double mebibytes = amount(job.field(is_per_cpu ? "MinMemoryCPU" : "MinMemoryNode"));
   if (const std::string step_id = slurm_variable("SLURM_STEP_ID"); !step_id.empty()) {
     const Shown step("step", id + "." + step_id);
     const double shares = step.total(is_per_cpu ? "cpu" : "node");
@@ -69,8 +73,7 @@ MemoryLimits ask_memory_limits() {
     const Shown job("job", parts > 1 && part == 0 ? id + "+0" : id);
     if (job.field("NodeList").empty()) continue;
     const auto limit = limit_in(job, id);
-    for (const std::string& node :
-         parts == 1 ? Names{""} : ask_slurm({"scontrol", "show", "hostnames", job.field("NodeList")}))
+    for (const std::string& node : parts == 1 ? Names{""} : nodes_in(job.field("NodeList")))
       limits[node] = limit;
   }
   return limits;
