@@ -191,6 +191,7 @@ void Replica::vacate() {
   }
   if (files) files->close();
   start_etcd_ = nullptr;
+  if (etcd_ && !etcd_->running()) last_seat_.clear();  // its files may have been restored meanwhile
   etcd_.reset();
 }
 
@@ -428,6 +429,7 @@ void Replica::give_up_seat(const std::string& seat, const std::string& why) {
   const std::scoped_lock lock(command_mutex_);
   if (view().seat != seat) return;
   vacate();
+  last_seat_.clear();
   note_trouble(why);
 }
 

@@ -15,7 +15,7 @@ foreach(suite IN ITEMS late_requests deliveries audits pasts retries earlier_rel
   troth_cluster_test(fences_${suite} -m unittest -v test_${suite})
 endforeach()
 troth_cluster_test(fences_lost_mail test_lost_mail.py)
-foreach(catalog IN ITEMS Site File Mirror Etcd)
+foreach(catalog IN ITEMS Site File Mirror Etcd RunningKeepers)
   troth_cluster_test(fences_timelines_${catalog} test_timelines.py ${catalog}Test)
 endforeach()
 # Its test of many held jobs takes minutes, and is run by hand.

@@ -334,6 +334,32 @@ class EtcdTest(OwnCatalogCase, Groups):
     backend = "etcd"
 
 
+class RunningKeepersTest(EtcdTest):
+    """The holders' files are restored while only their etcd is stopped."""
+
+    machines = 4
+
+    def start_cluster(self) -> None:
+        super().start_cluster()
+        keepers = ",".join(str(self.machine(name)["keeper_pid"]) for name in self.holders)
+        self.members = list(map(int, subprocess.check_output(["pgrep", "--parent", keepers, "etcd"]).split()))
+
+    def signal_members(self, number: int) -> None:
+        for pid in self.members:
+            os.kill(pid, number)
+
+    def back_up(self) -> None:
+        self.signal_members(signal.SIGSTOP)
+        super().back_up()
+        self.signal_members(signal.SIGCONT)
+
+    def go_back(self) -> None:
+        self.signal_members(signal.SIGSTOP)
+        for name in self.holders:
+            shutil.copytree(self.scratch / name, self.folder(name) / "catalog", dirs_exist_ok=True)
+        self.signal_members(signal.SIGKILL)
+
+
 if __name__ == "__main__":
     isolate()
     unittest.main(verbosity=2)
