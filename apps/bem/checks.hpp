@@ -64,6 +64,9 @@ class Checks {
   static constexpr double noise_in_load = 2e-16;
   static constexpr double noise_in_own_potential = 2e-15;
   static constexpr double noise_in_phases = 3e-16 * quarter_over_pi;
+  // Other cells' potentials may cancel in a row's load, and their rounding does not. None is much above the
+  // largest own potential. An adjoint's row has no such part, since all its entries shrink with its cell.
+  static constexpr double noise_in_other_potentials = 3e-16;
 
   struct Solved {
     Whole matrix;
@@ -108,10 +111,35 @@ class Checks {
           return troth::spawn<weigh>(hints, matrix.op_of(k), solved.sense, matrix.rows_of(k).begin,
                                      solved.x[k]);
         }));
+    const auto peaks =
+        troth::spawn<highest>(matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
+          return troth::spawn<find_peaks>(hints, matrix.op_of(k), solved.sense, matrix.rows_of(k).begin,
+                                          solved.x[k]);
+        }));
     return matrix.for_each_panel([&](std::uint32_t k, const troth::hints& hints) {
-      return troth::spawn<add_noise>(hints, matrix.op_of(k), matrix.rows_of(k).begin, sizes, solved.x[k],
-                                     b[k], defects[k]);
+      return troth::spawn<add_noise>(hints, matrix.op_of(k), matrix.rows_of(k).begin, sizes, peaks,
+                                     solved.x[k], b[k], defects[k]);
     });
+  }
+
+  static double size_of(T entry) { return std::abs(std::real(entry)) + std::abs(std::imag(entry)); }
+
+  // Each column's largest own potential, or 0 for an adjoint.
+  static std::vector<double> find_peaks(const Layer<T>& layer, Sense sense, std::uint32_t first,
+                                        const Matrix<T>& x) {
+    std::vector<double> peaks(x.columns);
+    for (Index j = 0; j < x.columns && sense == Sense::plain; ++j) {
+      for (Index i = 0; i < x.rows; ++i)
+        peaks[j] = std::max(peaks[j], layer.geometry.diagonal[first + i] * size_of(x(i, j)));
+    }
+    return peaks;
+  }
+
+  static std::vector<double> highest(const std::vector<std::vector<double>>& panels) {
+    std::vector<double> peaks = panels.front();
+    for (const std::vector<double>& panel : panels)
+      std::ranges::transform(peaks, panel, peaks.begin(), hmatrix::worse);
+    return peaks;
   }
 
   static Matrix<double> weigh(const Layer<T>& layer, Sense sense, std::uint32_t first, const Matrix<T>& x) {
@@ -120,9 +148,9 @@ class Checks {
   }
 
   static Matrix<T> add_noise(const Layer<T>& layer, std::uint32_t first, const Matrix<double>& sizes,
-                             const Matrix<T>& x, const Matrix<T>& b, const Matrix<T>& defects) {
+                             const std::vector<double>& peaks, const Matrix<T>& x, const Matrix<T>& b,
+                             const Matrix<T>& defects) {
     const Matrix<T> random = hmatrix::Probes<T>::draw(first, x.rows, noises);
-    const auto size_of = [](T entry) { return std::abs(std::real(entry)) + std::abs(std::imag(entry)); };
     const Index parts = x.columns / sizes.columns;
     return Matrix<T>::computed(hmatrix::Precision::full, x.rows, x.columns + noises, [&](View<T> out) {
       defects.copy_to(out.column_range(0, x.columns));
@@ -131,7 +159,7 @@ class Checks {
         for (Index j = 0; j < x.columns; ++j) {
           if (sizes(0, j / parts) == 0) continue;
           const double rounding =
-              noise_in_load * size_of(b(i, j)) +
+              noise_in_load * size_of(b(i, j)) + noise_in_other_potentials * peaks[j] +
               noise_in_own_potential * layer.geometry.diagonal[first + i] * size_of(x(i, j)) +
               noise_in_phases * layer.wavenumber * sizes(1, j / parts);
           noise = std::max(noise, rounding / sizes(0, j / parts));

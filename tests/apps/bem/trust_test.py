@@ -33,6 +33,15 @@ def floor(random: np.random.Generator, side: int, gaps: tuple[float, ...] = ()) 
     return points[np.r_[first + [0, side, side + 1], first + [0, side + 1, 1]]]
 
 
+def cone(rings: int) -> np.ndarray:
+    """Each ring of 16 cells is 0.3 times as large as the last."""
+    turns = np.pi / 8 * (2 * np.arange(9) + np.arange(rings + 1)[:, None])
+    points = np.dstack([np.cos(turns), np.sin(turns), 0 * turns + 0.3]) * 0.3 ** np.arange(rings + 1)[:, None, None]
+    outer, inner = points[:-1], points[1:]
+    return np.r_[np.stack([outer[:, :-1], outer[:, 1:], inner[:, :-1]], axis=2).reshape(-1, 3, 3),
+                 np.stack([inner[:, :-1], outer[:, 1:], inner[:, 1:]], axis=2).reshape(-1, 3, 3)]
+
+
 class TrustCase(SolverCase):
     def put(self, corners: np.ndarray, loads: np.ndarray | None = None) -> str:
         self.save(loose_triangles(corners.reshape(-1, 3)))
@@ -64,6 +73,19 @@ class Entries(TrustCase):
         self.assertEqual(done.returncode, 1)
         (cell,) = re.findall(r"cell (\d+) is so narrow", done.stderr)
         self.assertLess(areas_of(corners)[int(cell) - 1], 1e-7)
+
+    def test_the_potentials_of_large_cells_may_cancel_on_tiny_ones(self) -> None:
+        for rings, tolerance, is_solved in ((16, 1e-6, True), (16, 1e-9, False), (23, 1e-6, False)):
+            with self.subTest(rings=rings, tolerance=tolerance):
+                corners = cone(rings)
+                load = np.eye(len(corners))[0]
+                job = f"{self.put(corners, load)} --max-quadrature-error 0.9 --tolerance {tolerance}"
+                if not is_solved:
+                    self.assert_refused(job, "the last digits of the matrix")
+                    continue
+                said = float(self.solve(job)["error"])
+                found = np.load(self.folder / "solution.npy")
+                self.assertLess(error_of(found, wide_solve(wide_matrix(corners), load)), min(2 * said, tolerance))
 
     def test_bodies_far_from_the_origin_and_from_each_other_keep_their_digits(self) -> None:
         cells = floor(np.random.default_rng(2), 8)
