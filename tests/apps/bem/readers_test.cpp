@@ -31,14 +31,22 @@ const std::string gmsh4 =
     "$Nodes\n2 4 1 7\n0 1 0 1\n1\n0 0 0\n2 1 1 3\n2\n3\n7\n1 0 0 9 9\n1 1 0 9 9\n0 1 0.5 9 9\n$EndNodes\n"
     "$Elements\n2 3 1 3\n0 1 15 1\n1 1\n2 1 2 2\n2 1 2 3\n3 1 3 7\n$EndElements\n";
 
-// free_text_test.cpp has what becomes of text that is not ignored.
-Mesh read_ignoring_text(const std::string& text, Reading reading = {}) {
-  reading.answers.ignores_text = true;
+// Whether the helpers below give --ignore-text. free_text_test.cpp has what becomes of text without it.
+bool ignores_text = false;
+
+// For files that have titles, comments or further columns. All others must be read with no option.
+class IgnoringText : public testing::Test {
+  void SetUp() override { ignores_text = true; }
+  void TearDown() override { ignores_text = false; }
+};
+
+Mesh mesh_of(const std::string& text, Reading reading = {}) {
+  reading.answers.ignores_text = ignores_text;
   return read_mesh({"in", text}, reading);
 }
 
 Triangles triangles(const std::string& text, const Reading& reading = {}) {
-  const Mesh mesh = read_ignoring_text(text, reading);
+  const Mesh mesh = mesh_of(text, reading);
   Triangles result;
   for (std::size_t cell = 0; cell < mesh.cells(); ++cell) {
     result.push_back({mesh.corner(cell, 0), mesh.corner(cell, 1), mesh.corner(cell, 2)});
@@ -48,13 +56,14 @@ Triangles triangles(const std::string& text, const Reading& reading = {}) {
 
 // Right-hand sides for a mesh of two triangles and four points.
 Values sides(const std::string& text) {
-  return read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2}), {}, {.ignores_text = true}).values;
+  return read_right_hand_sides({"in", text}, read_gmsh({"", gmsh2}), {}, {.ignores_text = ignores_text})
+      .values;
 }
 
 // Rows such as "1,2" could be one number, so this says that their commas separate.
 Answers commas_if_any(const std::string& text) {
   return {.dialect = {text.find(',', text.rfind('\n', text.size() - 2)) != std::string::npos ? ',' : '\0'},
-          .ignores_text = true};
+          .ignores_text = ignores_text};
 }
 
 Values listed(const std::string& text) {
@@ -89,10 +98,16 @@ TEST(Readers, EveryFormatSurvivesAnEditor) {
     for (const std::string& saved :
          {replace_all_copy(clean, "\n", "\r\n"), replace_all_copy(clean, "\n", "\r"), "\xEF\xBB\xBF" + clean,
           replace_all_copy(clean, "\n", " \n\n"), replace_all_copy(clean, " ", "\t"),
-          replace_all_copy(clean, " ", "   "), boost::to_upper_copy(clean), boost::trim_right_copy(clean),
-          "Survey of the bay, 2026\n\n" + clean, "# exported\n" + clean}) {
+          replace_all_copy(clean, " ", "   "), boost::to_upper_copy(clean), boost::trim_right_copy(clean)}) {
       EXPECT_EQ(triangles(saved), triangles(clean)) << saved;
     }
+  }
+}
+
+TEST_F(IgnoringText, EveryFormatSurvivesATitle) {
+  for (const std::string& clean : {xyz, grid, gmsh2, gmsh4}) {
+    for (const std::string title : {"Survey of the bay, 2026\n\n", "# exported\n"})
+      EXPECT_EQ(triangles(title + clean), triangles(clean)) << title + clean;
   }
 }
 
@@ -108,7 +123,7 @@ TEST(Readers, BathymetrySurvivesASpreadsheet) {
   }
 }
 
-TEST(Readers, AHeaderChoosesTheColumns) {
+TEST_F(IgnoringText, AHeaderChoosesTheColumns) {
   const std::string named =
       "Leg 4\n,\"Depth (m)\",Ship,Northing,Easting\n0,-5,\"Ada, II\",0,0\n1,-6,Bo,0,10\n2,-7,Bo,10,0\n";
   EXPECT_EQ(triangles(named), triangles("0 0 -5\n10 0 -6\n0 10 -7\n", {metres}));
@@ -132,7 +147,7 @@ TEST(Readers, ARaggedEdgeGivesNoSlivers) {
   EXPECT_EQ(triangles(replace_first_copy(xyz, "1000 0 ", "1000 0.01 ")).size(), 4);
 }
 
-TEST(Readers, AColumnIsNotChosenBesideAnotherThatMayBeItsAxis) {
+TEST_F(IgnoringText, AColumnIsNotChosenBesideAnotherThatMayBeItsAxis) {
   const std::string rows = "\n0,0,-5,1\n100,0,-6,1\n0,100,-7,1\n";
   for (const std::string header : {"x,y,Hydrophone Depth,Water Depth", "x,y,Sonar Depth,Altitude",
                                    "Beam Easting,y,z,X", "x,y,value,band"})
@@ -153,7 +168,7 @@ TEST(Readers, AColumnThatMentionsXOrYIsAskedAboutToo) {
   EXPECT_THAT(refusal("x,y,band\n0,0,-5\n100,0,-6\n0,100,-7\n"), HasSubstr("--columns"));
 }
 
-TEST(Readers, NoWordSettlesWhichOfTwoColumnsIsAnAxis) {
+TEST_F(IgnoringText, NoWordSettlesWhichOfTwoColumnsIsAnAxis) {
   const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
   for (const std::string name :
        {"Sounding ID", "sounding_time", "Seabed Type", "depth_min", "Max Depth (m)",
@@ -182,7 +197,7 @@ TEST(Readers, ARivalIsNotDroppedForOneWordOrOneCell) {
   }
 }
 
-TEST(Readers, ARowThatSumsUpOthersIsAQuestionUnderAnyLabel) {
+TEST_F(IgnoringText, ARowThatSumsUpOthersIsAQuestionUnderAnyLabel) {
   const std::string head = "Station,x,y,z\n";
   const std::string rows = "a,0,0,-5\nb,100,0,-6\nc,0,100,-7\nd,130,150,-9\n";
   for (const std::string row :
@@ -194,7 +209,7 @@ TEST(Readers, ARowThatSumsUpOthersIsAQuestionUnderAnyLabel) {
     EXPECT_EQ(triangles(below, {.answers = {.skipped = {{6, 6}}}}), triangles(head + rows));
   }
   const std::string averaged = head + rows + "Avg,57.5,62.5,-6.75\n";
-  EXPECT_EQ(read_ignoring_text(averaged, {.answers = {.taken = {{6, 6}}}}).points.size(), 5);
+  EXPECT_EQ(mesh_of(averaged, {.answers = {.taken = {{6, 6}}}}).points.size(), 5);
   EXPECT_THAT(refusal(averaged + "Min,0,0,-9\nMax,130,150,-5\n"), HasSubstr("--skip-lines in:6-8"));
   EXPECT_THAT(refusal(head + rows + "Leg 1,230,250,-27\ne,300,0,-4\nf,300,90,-3\nLeg 2,600,90,-7\n"),
               HasSubstr("--skip-lines in:6,9"));
@@ -214,7 +229,7 @@ std::string ten_points(const std::string& form) {
   return rows;
 }
 
-TEST(Readers, ALabelOfAnotherFormIsAQuestionWhateverItsNumbers) {
+TEST_F(IgnoringText, ALabelOfAnotherFormIsAQuestionWhateverItsNumbers) {
   const std::string asked = "--take-lines in:12 or --skip-lines in:12";
   for (const char* form : {"S{},{}", "{},{}", "2024-01-02 10:0{},{}"}) {
     for (const std::string label : {"Centre", "Q1", ""}) {
@@ -236,7 +251,7 @@ TEST(Readers, ALabelOfAnotherFormIsAQuestionWhateverItsNumbers) {
     EXPECT_EQ(refusal(file), "accepted") << file;
 }
 
-TEST(Readers, ASummaryWithNoLabelIsFoundBeforeAnotherOrAfterAGap) {
+TEST_F(IgnoringText, ASummaryWithNoLabelIsFoundBeforeAnotherOrAfterAGap) {
   const std::string rows = ten_points("{1}");
   EXPECT_THAT(refusal(rows + "450,190,-9.5\n303,145,3\n"),
               HasSubstr("(their mean); give --take-lines in:11"));
@@ -263,7 +278,7 @@ TEST(Readers, AnUnlabelledStatisticOrARowOfColumnNumbersIsAQuestion) {
   EXPECT_EQ(refusal("x,y,z\n1,2,3\n" + ten_points("{1}")), "accepted");
 }
 
-TEST(Readers, NoPointPassesForATitle) {
+TEST_F(IgnoringText, NoPointPassesForATitle) {
   const std::string rows = ten_points("{1}");
   for (const std::string top :
        {"410,170,-7.7,start,of,line\n", "410;170;-7.7;a;b;c\nx,y,z\n", "410m,170m,-7.7m\nx,y,z\n"})
@@ -289,7 +304,7 @@ TEST(RightHandSides, ACountIsNoLoadAndARepeatedNumberIsNoLabel) {
   EXPECT_EQ(refusal(read, table("id;p;q", "100{0};{0}.5;{1}")), "accepted");
 }
 
-TEST(Readers, RegularPointsAndEvenLoadsAreNoSummaries) {
+TEST_F(IgnoringText, RegularPointsAndEvenLoadsAreNoSummaries) {
   for (const char* text :
        {"n,x,y,z\nA,100,0,-3\nB,200,0,-3\nC,300,0,-3\n", "n,x,y,z\nA,0,0,0\nB,10,0,0\nC,20,0,0\nD,30,0,0\n"})
     EXPECT_NO_THROW(
@@ -303,7 +318,7 @@ TEST(Readers, RegularPointsAndEvenLoadsAreNoSummaries) {
     EXPECT_EQ(triangles(file).size(), 2) << file;
 }
 
-TEST(Readers, ACommentThatCouldBeARowIsAQuestion) {
+TEST_F(IgnoringText, ACommentThatCouldBeARowIsAQuestion) {
   const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
   for (const std::string separator : {",", ";", "\t", " "}) {
     const auto saved = [&](const std::string& text) { return replace_all_copy(text, ",", separator); };
@@ -312,11 +327,11 @@ TEST(Readers, ACommentThatCouldBeARowIsAQuestion) {
     EXPECT_EQ(triangles(file, {.answers = {.taken = {{2, 2}, {4, 4}}}}), plain);
     EXPECT_EQ(triangles(saved("Name,x,y,z\n#1,0,0,-5\n#2,100,0,-6\n#3,0,100,-7\n")), plain);
   }
-  EXPECT_THAT(read_ignoring_text("Bay\n# 5 5 5\n" + xyz + "# end").account,
+  EXPECT_THAT(mesh_of("Bay\n# 5 5 5\n" + xyz + "# end").account,
               testing::Contains(HasSubstr("lines ignored as text: 1-2,9")));
 }
 
-TEST(Readers, OtherColumnsMayHoldAnything) {
+TEST_F(IgnoringText, OtherColumnsMayHoldAnything) {
   const Triangles plain = triangles("0 0 -5\n100 0 -6\n0 100 -7\n");
   for (const std::string note : {"\"start; calm\"", "start; calm", "a\tb", "a|b", "\"two\nlines, 3\"",
                                  "6\" pipe", "", "?", "\"a \"\"b\"\", c\""})
@@ -411,7 +426,7 @@ std::string soundings(std::string header, const std::string& separator, Point sc
 }
 
 testing::AssertionResult is_the_bay(const std::string& text, const Reading& reading = {}) {
-  const std::vector<Point> found = read_ignoring_text(text, reading).points;
+  const std::vector<Point> found = mesh_of(text, reading).points;
   const std::vector<Point> expected = read_mesh({"", xyz}, {}).points;
   const auto close = [](const Point& a, const Point& b) {
     return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]) < 1e-6;
@@ -423,7 +438,7 @@ testing::AssertionResult is_the_bay(const std::string& text, const Reading& read
 constexpr double foot = 1 / 0.3048;
 constexpr double us_foot = 3937.0 / 1200;
 
-TEST(Readers, AHeaderIsFoundInEveryLayout) {
+TEST_F(IgnoringText, AHeaderIsFoundInEveryLayout) {
   for (const std::string separator : {" ", "\t", ",", ";"}) {
     for (const char* header :
          {"Northing (m)  Easting (m)  Elevation (m)", "North [m] East [m] Height [m above MSL]", "y,x,z",
@@ -476,7 +491,7 @@ TEST(Readers, WhatIsNotUnderstoodIsQuoted) {
   for (const auto& [file, message] : cases) EXPECT_THAT(refusal(file), HasSubstr(message)) << file;
 }
 
-TEST(Readers, InchesAreNotTakenForMetres) {
+TEST_F(IgnoringText, InchesAreNotTakenForMetres) {
   for (const std::string header : {"x (in),y (in),z (in)", "x_in,y_in,z_in", "x,y,Depth (in below MSL)",
                                    "x,y,z\nm,m,in", "x,y,z ('')", "x,y,\"z (\"\")\""})
     EXPECT_THAT(refusal(soundings(header, ",")), HasSubstr("is not understood, and may be a unit")) << header;
@@ -651,7 +666,7 @@ TEST(Readers, ReceiversFollowTheSurface) {
   EXPECT_THROW(read_receivers({"", "412000 5310000 -5\n"}, bay), InputError);
 }
 
-TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
+TEST_F(IgnoringText, PartsArePairedAndLabelsSkipped) {
   for (const char* header : {"Re(p),Im(p)", "p_real,p_imag", "Real part,Imaginary part", "pRe,pIm", "p.r,p.i",
                              "# re im", "p,Im p", "Realteil;Imaginaerteil"})
     EXPECT_EQ(listed(std::string(header) + "\n1,2\n3,4\n"), (Values{{1, 2}, {3, 4}})) << header;
@@ -678,7 +693,7 @@ TEST(RightHandSides, PartsArePairedAndLabelsSkipped) {
   EXPECT_THAT(refusal(listed, "imag\n1\n3\n"), HasSubstr("no column is its real part"));
 }
 
-TEST(RightHandSides, LabelsThatHoldTheRowsNumbersMustBeInOrder) {
+TEST_F(IgnoringText, LabelsThatHoldTheRowsNumbersMustBeInOrder) {
   for (const std::string header : {"cell,f", "station,f", ",f"}) {
     EXPECT_THAT(refusal(listed, header + "\ncell_2,7\ncell_1,8\n"), HasSubstr("order")) << header;
     EXPECT_EQ(listed(header + "\ncell_1,7\ncell_2,8\n"), (Values{7, 8}));
@@ -692,7 +707,7 @@ TEST(RightHandSides, TwoOfALetteredSeriesAreNotTakenForParts) {
   EXPECT_EQ(listed("p_r,p_i,q_r,q_i\n5,6,7,1\n2,4,8,3\n"), (Values{{5, 6}, {2, 4}, {7, 1}, {8, 3}}));
 }
 
-TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
+TEST_F(IgnoringText, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
   for (const char* cell : {"(0.25)", "-0.25 Pa", "\"(1,-2.5)\"", "-0.25 + 2.0im", "np.float64(2)", "+.5 Pa",
                            "p=3", "array([3])", "Decimal('3')", "EUR 2.50"}) {
     EXPECT_THAT(refusal(sides, fmt::format("p,q\n7,{0}\n8,{0}\n", cell)), HasSubstr("line 2")) << cell;
@@ -701,7 +716,7 @@ TEST(RightHandSides, AColumnOfNumbersInAnotherSpellingIsNoRemark) {
   EXPECT_EQ(sides("p,q\n7.0,−3\n8,−4\n"), (Values{7, 8, -3, -4}));
 }
 
-TEST(RightHandSides, ANameThatMayMeanTwoThingsIsRefused) {
+TEST_F(IgnoringText, ANameThatMayMeanTwoThingsIsRefused) {
   for (const std::string header : {"real,img", "p_real,p_i", "re,j"})
     EXPECT_THAT(refusal(listed, header + "\n1,2\n3,4\n"), HasSubstr("may or may not be its imaginary part"));
   for (const char* text : {"# x y z f\n1 2 3 4\n5 6 7 8\n", "# mag phi\n3 2\n5 4\n"})
@@ -723,7 +738,7 @@ TEST(RightHandSides, OneNumberIsNotCutIntoColumns) {
   EXPECT_EQ(sides("a, b\n1, 2\n3, 4\n"), (Values{1, 3, 2, 4}));
 }
 
-TEST(RightHandSides, NoNameSettlesWhetherANumberIsCut) {
+TEST_F(IgnoringText, NoNameSettlesWhetherANumberIsCut) {
   for (const char* text : {"Potential,V\n30,12\n31,5\n", "Sound pressure\n3 012.50\n4 100.25\n",
                            "re,im\n1,2\n3,4\n", "a b\n3 101.5\n4 102.5\n"})
     EXPECT_THAT(refusal(sides, text), HasSubstr("has 2 readings")) << text;
@@ -783,7 +798,7 @@ TEST(RightHandSides, RolesAreNotDroppedForAnArray) {
               HasSubstr("--rhs-columns is for a CSV file"));
 }
 
-TEST(RightHandSides, TablesGiveColumns) {
+TEST_F(IgnoringText, TablesGiveColumns) {
   EXPECT_EQ(sides("1.5\n2\n"), (Values{1.5, 2}));
   EXPECT_EQ(sides("Potentials\r\na;b\r\n1,5;3\r\n2;4\r\n"), (Values{1.5, 2, 3, 4}));
   EXPECT_EQ(sides(",volts\n0,7\n1,8\n"), (Values{7, 8}));
