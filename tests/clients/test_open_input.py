@@ -89,6 +89,7 @@ class DecoyTest(CourierCase):
                         self.assert_sees("", form, way)
                     else:
                         self.assert_refused(self.peek(form, way))
+                        self.assertEqual((self.scratch / "seen").read_text().strip("\0\n"), "")
 
     def test_a_task_may_ask_for_its_place_and_gets_no_wrong_one(self) -> None:
         for form, place in {"{} <numbers": "0", self.NULL: "0", "{} <large": "0", "echo 1 | {}": "-1"}.items():
