@@ -27,7 +27,8 @@ std::vector<runtime::Housekeeper::Options> Keeper::begin_attempt(const Members& 
   for (runtime::Housekeeper::Options& each : options) {
     each = {.restores = !committed_.empty(),
             .checkpoint_interval = settings_.checkpoint_interval,
-            .surveys = settings_.surveys};
+            .surveys = settings_.surveys,
+            .stealing = settings_.stealing};
   }
   if (committed_.empty()) return options;
   ++probes_[Probe::restores];

@@ -233,6 +233,7 @@ class Network::Card final : public rma::Transport {
 
   void receive(Peer from, std::size_t bytes, const std::vector<FlightPointer>& chains) {
     use_cpu(bytes);
+    traffic_.bytes_received += bytes;
     if (bytes == packet_bytes) {
       const Duration took = std::max(cost_of(bytes), model_.pipes ? pipe_time(from, bytes) : 0ns);
       traffic_.awaited += std::min(took, now() - std::exchange(awaited_until_, now()));

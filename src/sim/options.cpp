@@ -85,6 +85,20 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
   command.add_option_function<std::uint32_t>(
       "--checkpoint-ms", [&settings](std::uint32_t ms) { settings.checkpoint_interval = ms * 1ms; },
       "Fix the interval between checkpoints");
+  runtime::StealRules& rules = settings.stealing;
+  command.add_flag("--plain-stealing", rules.plain,
+                   "The yardstick: ask any machine, and get half of each queue");
+  for (const auto& [name, rule] : {std::pair{"--steal-trips", &rules.trips},
+                                   {"--steal-input-trips", &rules.input_trips},
+                                   {"--steal-least-gain", &rules.least_gain},
+                                   {"--steal-placed-age", &rules.placed_age},
+                                   {"--steal-low-water", &rules.low_water},
+                                   {"--steal-trust-in-load", &rules.trust_in_load},
+                                   {"--steal-trust-in-age", &rules.trust_in_age},
+                                   {"--steal-memory", &rules.memory}})
+    command.add_option(name, *rule, "As in StealRules")
+        ->check(CLI::Range(0.0, 1000.0))
+        ->capture_default_str();
   NetworkModel& network = settings.network;
   command.add_flag("--plain-verbs", network.plain_verbs, "Lower every chain to the verbs of an RDMA card");
   command

@@ -7,6 +7,7 @@
 
 #include "launch/trace.hpp"
 #include "runtime/domain/topology.hpp"
+#include "runtime/place/steal_rules.hpp"
 #include "sim/dice.hpp"
 #include "sim/stalls.hpp"
 
@@ -93,8 +94,9 @@ struct Settings {
   Duration wake_time = 5us;  // of a thread that sleeps
   Duration jitter{};         // the most that any thread is late by
   Preemption preemption;
-  bool crowded = false;                // idle workers sleep at once
-  bool surveys = true;                 // see Housekeeper::Options
+  bool crowded = false;  // idle workers sleep at once
+  bool surveys = true;   // see Housekeeper::Options
+  runtime::StealRules stealing{};
   Duration patience_with_tasks = 10s;  // the attempt ends this long after one gets stuck
 
   bool monitored = true;  // the guarantees are checked after each step

@@ -6,6 +6,7 @@
 #include "base/seconds.hpp"
 #include "launch/copies.hpp"
 #include "runtime/checkpoint/saver.hpp"
+#include "runtime/place/move_cost.hpp"
 #include "runtime/task/cut.hpp"
 
 namespace troth::runtime {
@@ -146,7 +147,7 @@ std::optional<Answer> Checkpointer::when_drained() {
 Duration Checkpointer::cost_of_keeping(std::uint64_t bytes, Duration writing) const {
   const Domain& domain = domain_;
   const auto copies = static_cast<std::int64_t>(launch::partners_wanted(domain.attempt.topology.domains()));
-  return writing + 2 * copies * (writing + Duration(domain.peer_loads.nanoseconds_to_move(bytes)));
+  return writing + 2 * copies * (writing + cpu_to_move(domain, bytes));
 }
 
 Checkpointer::Outcome Checkpointer::write_part(bool wanted, Manifest manifest) {

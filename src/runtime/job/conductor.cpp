@@ -89,6 +89,7 @@ Conductor::Conductor(Worker& context, Host& host, Messenger& messenger, Claims& 
   waves_.on(Inquiry::give_up, {.begin = [this](const Words&) { checkpoints_.give_up(); }});
   waves_.on(Inquiry::totals, {[this](const Words&) { stall_breaker_.end(); }, [this] { return totals(); }});
   waves_.on(Inquiry::finishing, {.begin = [this](const Words&) {
+              balancer_.note_result();
               CopyCache(context_).hurry();
               messenger_.flush_without_patience();
             }});

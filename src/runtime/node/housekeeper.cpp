@@ -31,7 +31,7 @@ Housekeeper::Housekeeper(Domain& domain, Host& host, const MakeTransport& make_t
       messenger_(context_, make_transport),
       claims_(context_, messenger_),
       exchange_(domain),
-      balancer_(context_, messenger_, let_go_of),
+      balancer_(context_, messenger_, let_go_of, options.stealing),
       credit_(domain, messenger_),
       waves_(domain, messenger_),
       checkpointer_(context_, host_, messenger_, claims_, balancer_, waves_, options.checkpoint_interval),

@@ -26,6 +26,7 @@ class Housekeeper {
     std::optional<Duration> checkpoint_interval;  // by default it follows the cost
     bool compares_clocks = false;                 // for the trace
     bool surveys = true;  // a survey wakes every housekeeper, which would hide a lost wakeup from a test
+    StealRules stealing{};
 
     void load(const PartToLoad& part, bool own) { parts.insert(own ? parts.begin() : parts.end(), part); }
   };

@@ -1,6 +1,5 @@
 #include "runtime/place/balancer.hpp"
 
-#include "runtime/place/steal_policy.hpp"
 #include "runtime/promise/shipping.hpp"
 
 namespace troth::runtime {
@@ -9,29 +8,122 @@ namespace {
 using std::chrono::microseconds;
 
 constexpr microseconds look_interval{500};
-constexpr std::chrono::milliseconds team_interval{20};
+// For each task that a look saw and left. So looks that find nothing take a few hundredths of one core.
+constexpr microseconds rest_for_each_task{2};
+constexpr std::chrono::milliseconds call_interval{20};
 constexpr std::int32_t most_splits = 64;
 
 }  // namespace
 
-Balancer::Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go)
+Balancer::Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go, const StealRules& rules)
     : flow_(flow),
       domain_(flow.domain()),
       messenger_(messenger),
       let_go_(let_go),
-      load_reporter_(domain_, messenger) {
+      rules_(rules),
+      load_reporter_(domain_, messenger, rules.memory) {
   const std::uint32_t domains = domain_.attempt.topology.domains();
-  for (std::uint32_t step = 1; step < domains; step *= 2)
+  for (std::uint32_t step = 1; step < domains; step *= 2) {
     lifelines_.push_back({(domain_.index + domains - step) % domains});
+    thieves_.push_back({(domain_.index + step) % domains});
+  }
 }
 
-bool Balancer::is_idle() const {
+bool Balancer::has_room() const {
   // A machine that was left out for holding chains up would do the same to what it stole.
   if (domain_.peer_loads.share(domain_.index).is_dropped()) return false;
   // It would go on taking tasks that wait for the same value, and leave their spawner with none.
   if (is_pulling_) return false;
+  return domain_.budget.held_tasks() == 0 && domain_.budget.used() < domain_.budget.tight();
+}
+
+Hunger Balancer::hunger() const {
+  const Scheduler& scheduler = domain_.scheduler;
+  if (scheduler.idle_workers() != 0) return Hunger::idle;
+  return static_cast<double>(scheduler.ready_tasks()) < rules_.low_water * scheduler.workers() ? Hunger::soon
+                                                                                               : Hunger::late;
+}
+
+bool Balancer::wants(const Offer& offer) const {
+  const Hunger own = hunger();
+  if (own > offer.hunger || !has_room()) return false;
+  return own != Hunger::late || offer.priority < domain_.scheduler.top();
+}
+
+// A team is much work, so only a domain with little else takes one.
+const Balancer::Lifeline* Balancer::best_offer() const {
+  const Lifeline* best = nullptr;
+  for (const Lifeline& lifeline : lifelines_) {
+    if (!lifeline.offer || !wants(*lifeline.offer)) continue;
+    if (lifeline.offer->is_team == 0) {
+      best = best != nullptr ? best : &lifeline;
+    } else if (2 * domain_.scheduler.idle_workers() > domain_.scheduler.workers()) {
+      return &lifeline;
+    }
+  }
+  return best;
+}
+
+// Its figures are left out unless they matter, since each change is a message to every lifeline.
+Wish Balancer::own_wish(Instant now) const {
+  const std::uint32_t here = domain_.kinds[last_theft_.kind].nanoseconds.load(relaxed);
+  const bool is_slow = here / 2 > last_theft_.nanoseconds && now < stole_at_ + rules_.memory * Duration(here);
+  const Hunger own = hunger();
+  return {own, is_slow ? here : 0, is_slow ? last_theft_.kind : 0, load_reporter_.own_link(),
+          own == Hunger::late ? domain_.scheduler.top() : no_priority};
+}
+
+void Balancer::tell(Lifeline& lifeline, const Wish& wish) {
+  // A lesser hunger can wait until an offer has been declined.
+  if (lifeline.told == wish ||
+      (lifeline.told && lifeline.told->hunger < wish.hunger && wish.hunger == Hunger::soon))
+    return;
+  lifeline.told = wish;
+  messenger_.begin(Topic::hungry).put(wish);
+  messenger_.send(lifeline.peer, {.priority = rma::control_priority, .patience = look_interval});
+}
+
+void Balancer::claim(Peer victim, const Offer& offer, Instant now) {
+  // By then the tasks have come, and this domain knows whether it needs more.
+  next_theft_ = now + (1 + offer.is_team) * (messenger_.traffic().round_trip + look_interval / 2);
+  ByteWriter& out = messenger_.begin(Topic::steal);
+  out.put(own_wish(now));
+  // Half, since it may ask another victim before these tasks have come.
   const Budget& budget = domain_.budget;
-  return domain_.scheduler.idle_workers() != 0 && budget.held_tasks() == 0 && budget.used() < budget.tight();
+  out.put(std::uint64_t{(budget.tight() - std::min(budget.tight(), budget.firm())) / 2});
+  offer.is_written != 0 ? claim_offer(flow_, victim, out.bytes(), offer.has_more != 0)
+                        : messenger_.send_control(victim);
+  last_theft_ = offer;
+  stole_at_ = now;
+}
+
+void Balancer::steal(Instant now) {
+  if (rules_.plain) {
+    const std::uint32_t domains = domain_.attempt.topology.domains();
+    if (wants({}) && now >= next_theft_)
+      claim((domain_.index + 1 + flow_.outlet().random() % (domains - 1)) % domains, {}, now);
+    return;
+  }
+  if (const Lifeline* const best = now >= next_theft_ ? best_offer() : nullptr) {
+    const Lifeline taken = std::exchange(lifelines_[best - lifelines_.data()], {best->peer});
+    claim(taken.peer, taken.offer.value_or(Offer{}), now);
+  }
+  // Only a look at every queue shows a hunger that is to come.
+  if ((domain_.scheduler.idle_workers() == 0 && now < next_look_) || !wants({.hunger = Hunger::soon})) return;
+  const Wish wish = own_wish(now);
+  for (Lifeline& lifeline : lifelines_) {
+    if (!lifeline.offer) tell(lifeline, wish);
+  }
+}
+
+Instant Balancer::next_deadline() const {
+  const bool asks = rules_.plain ? !domain_.alone() && wants({}) : best_offer() != nullptr;
+  return asks ? next_theft_ : Instant::max();
+}
+
+std::size_t Balancer::count_thieves(Instant now) const {
+  return std::ranges::count_if(
+      thieves_, [&](const Thief& thief) { return thief.is_hungry || now < thief.expected_until; });
 }
 
 // To a checkpoint, a stolen task ends here and is spawned anew, in the epoch that this returns.
@@ -42,141 +134,126 @@ Epoch Balancer::let_go(std::span<Task* const> tasks) {
 }
 
 // The thief may never come, so this writes only what is cheap to take back.
-Balancer::Written Balancer::write_offer(const Thief& thief, Instant now) {
-  const Duration round_trip = messenger_.traffic().round_trip;
+bool Balancer::offer_to(Thief& thief, Instant now) {
+  Offer offer{.hunger = thief.wish.hunger};
   std::size_t count = 0;
-  bool whole = true;
-  const std::vector<Task*> taken =
-      StealPolicy(domain_, round_trip)
-          .take_batch(thief.idle_workers, open_offers_ + hungry_.size(), first_victim_++, [&](Task& task) {
-            const bool fits = count < Offers::most_tasks && bulk_bytes(*task.arguments) == 0;
-            count += fits ? 1 : 0;
-            whole = whole && fits;
-            return fits;
-          });
-  if (taken.empty()) return Written::none;
-  offers_.publish(thief.peer, taken, let_go(taken), now + 3 * round_trip + look_interval);
-  return whole ? Written::all : Written::some;
+  const std::vector<Task*> tasks =
+      policy_.take_share(thief.peer, thief.wish, count_thieves(now), [&](Task& task) {
+        offer.kind = task.spec.kind;
+        offer.is_team = policy_.is_team_root(task) && count == 0 && offer.has_more == 0 ? 1 : 0;
+        const bool fits =
+            count < Offers::most_tasks && bulk_bytes(*task.arguments) == 0 && !policy_.is_team_root(task);
+        fits ? ++count : offer.has_more = 1;
+        return fits;
+      });
+  if (tasks.empty() && offer.has_more == 0) return false;
+
+  const Duration round_trip = messenger_.traffic().round_trip;
+  offer.priority = thief.wish.before - 1;
+  offer.nanoseconds = domain_.kinds[offer.kind].nanoseconds.load(relaxed);
+  offer.is_written = tasks.empty() ? 0 : 1;
+  if (!tasks.empty()) offers_.publish(thief.peer, tasks, let_go(tasks), now + 3 * round_trip + look_interval);
+  thief.is_hungry = false;
+  // One that is no longer idle does not answer.
+  if (offer.has_more != 0) thief.expected_until = now + 2 * round_trip + look_interval;
+  messenger_.begin(Topic::surplus).put(offer);
+  messenger_.send_control(thief.peer);
+  return true;
 }
 
-void Balancer::give(Peer thief, Offer what, std::uint32_t idle_workers, std::uint64_t room_bytes) {
-  StealPolicy policy(domain_, messenger_.traffic().round_trip);
-  std::vector<Task*> taken;
-  const auto fits = [&](Task& task) {
+// The best thief goes first, so that a slow one gets only what the others leave. If it gets nothing, so would
+// they.
+void Balancer::make_offers(Instant now) {
+  std::ranges::stable_sort(thieves_, {}, &Thief::wish);
+  for (Thief& thief : thieves_) {
+    if (thief.is_hungry && !offer_to(thief, now) && thief.wish.hunger != Hunger::late) break;
+  }
+}
+
+void Balancer::call_thieves() {
+  bool has_surplus = false;
+  policy_.take_share(thieves_.front().peer, {.hunger = Hunger::late}, 1,
+                     [&](Task& /*task*/) { return !(has_surplus = true); });
+  if (!has_surplus) return;
+  for (const Thief& thief : thieves_) {
+    messenger_.begin(Topic::surplus)
+        .put(Offer{.priority = domain_.scheduler.top(), .hunger = Hunger::late, .is_call = 1});
+    messenger_.send(thief.peer, {.priority = rma::control_priority, .patience = look_interval});
+  }
+}
+
+void Balancer::give(Peer thief, const Wish& wish, std::uint64_t room_bytes) {
+  const auto asker = std::ranges::find(thieves_, thief, &Thief::peer);
+  if (asker != thieves_.end()) asker->expected_until = {};
+  // Its next wish may have overtaken this.
+  const bool is_counted = asker != thieves_.end() && asker->is_hungry;
+  const std::size_t thieves = count_thieves(domain_.clock.now()) + (is_counted ? 0 : 1);
+  const std::vector<Task*> tasks = policy_.take_share(thief, wish, thieves, [&](Task& task) {
     const std::size_t bytes = task.arguments->total_bytes + Budget::small_task_bytes;
     if (bytes > room_bytes) return false;
     room_bytes -= bytes;
     return true;
-  };
-  if (what == Offer::batch) {
-    open_offers_ = std::max<std::size_t>(open_offers_, 1);
-    taken = policy.take_batch(idle_workers, open_offers_-- + hungry_.size(), first_victim_++, fits);
-  } else if (Task* const root = policy.take_team_root(fits)) {
-    taken.push_back(root);
-  }
-
-  const Epoch epoch = let_go(taken);
-  for (Task* const task : taken) {
-    if (what == Offer::team) task->spec.team = domain_.logical_machines.team_of(thief);
+  });
+  const Epoch epoch = let_go(tasks);
+  for (Task* const task : tasks) {
+    if (policy_.is_team_root(*task)) task->spec.team = domain_.logical_machines.team_of(thief);
     send_task(flow_, *task, thief, epoch);
   }
-  stolen_ += taken.size();
-}
-
-void Balancer::accept(Lifeline& lifeline) {
-  const Offer what = lifeline.offer.value();
-  const Written written = std::exchange(lifeline, {lifeline.peer}).written;
-  ByteWriter& out = messenger_.begin(Topic::steal);
-  out.put(what);
-  out.put(domain_.scheduler.idle_workers());
-  // Half, since it may ask another victim before these tasks have come.
-  const Budget& budget = domain_.budget;
-  out.put(std::uint64_t{(budget.tight() - std::min(budget.tight(), budget.firm())) / 2});
-  if (written == Written::none) return messenger_.send_control(lifeline.peer);
-  claim_offer(flow_, lifeline.peer, out.bytes(), written == Written::some);
+  stolen_ += tasks.size();
 }
 
 void Balancer::on_stealing(Message& message) {
   if (message.topic == Topic::standing) return load_reporter_.read_standing(message);
-  if (message.topic == Topic::hungry)
-    return hungry_.push_back({message.from, message.in.get<std::uint32_t>()});
-  const auto what = message.in.get<Offer>();
-  if (message.topic == Topic::steal) {
-    const auto idle_workers = message.in.get<std::uint32_t>();
-    return give(message.from, what, idle_workers, message.in.get<std::uint64_t>());
+  if (message.topic == Topic::surplus) {
+    const auto offer = message.in.get<Offer>();
+    const auto lifeline = std::ranges::find(lifelines_, message.from, &Lifeline::peer);
+    if (lifeline == lifelines_.end() || offer.kind >= domain_.kinds.size())
+      throw Malformed("an offer of tasks came unasked");
+    if (offer.is_call == 0) {
+      *lifeline = {
+          message.from, {}, offer.is_team != 0 || wants(offer) ? std::optional(offer) : std::nullopt};
+    } else if (wants(offer) && !lifeline->offer) {
+      tell(*lifeline, own_wish(domain_.clock.now()));
+    }
+    return;
   }
-  const auto lifeline = std::ranges::find(lifelines_, message.from, &Lifeline::peer);
-  if (lifeline == lifelines_.end()) throw Malformed("an offer of tasks came unasked");
-  lifeline->offer = what;
-  lifeline->written = message.in.get<Written>();
-  if (what == Offer::batch && !is_idle()) *lifeline = {lifeline->peer};
-}
-
-// The number of a lifeline, or else their count. A team is much work, so only a domain with little else takes
-// one.
-std::size_t Balancer::best_offer() const {
-  if (!is_idle()) return lifelines_.size();
-  auto found = std::ranges::find(lifelines_, Offer::team, &Lifeline::offer);
-  if (found == lifelines_.end() || 2 * domain_.scheduler.idle_workers() <= domain_.scheduler.workers())
-    found = std::ranges::find(lifelines_, Offer::batch, &Lifeline::offer);
-  return found - lifelines_.begin();
-}
-
-Instant Balancer::next_deadline() const {
-  return best_offer() != lifelines_.size() ? next_theft_ : Instant::max();
-}
-
-void Balancer::offer(Offer what, std::size_t count, Instant now) {
-  for (; count > 0 && !hungry_.empty(); --count) {
-    const Written written = what == Offer::batch ? write_offer(hungry_.front(), now) : Written::none;
-    if (what == Offer::batch && written != Written::all) ++open_offers_;
-    ByteWriter& out = messenger_.begin(Topic::surplus);
-    out.put(what);
-    out.put(written);
-    messenger_.send_control(hungry_.front().peer);
-    hungry_.erase(hungry_.begin());
-  }
-}
-
-void Balancer::make_offers(Instant now) {
-  const StealPolicy policy(domain_, messenger_.traffic().round_trip);
-  const StealPolicy::Surplus surplus = policy.surplus(hungry_.size());
-  if (surplus.any_confined && now >= next_team_search_) {
-    const std::size_t roots = policy.count_team_roots();
-    if (roots == 0) next_team_search_ = now + team_interval;
-    offer(Offer::team, roots, now);
-  }
-  if (surplus.tasks == 0) return;
-  // A thief that is no longer idle does not answer.
-  if (now >= offers_lapse_) open_offers_ = 0;
-  offers_lapse_ = now + 2 * messenger_.traffic().round_trip;
-  offer(Offer::batch, surplus.tasks, now);
+  const auto wish = message.in.get<Wish>();
+  if (message.topic == Topic::steal) return give(message.from, wish, message.in.get<std::uint64_t>());
+  const auto thief = std::ranges::find(thieves_, message.from, &Thief::peer);
+  if (thief == thieves_.end()) throw Malformed("a domain is hungry that is no thief of this one");
+  thief->wish = wish;
+  thief->is_hungry = true;
+  next_look_ = {};
+  load_reporter_.note_link(message.from, wish.picoseconds_a_byte);
 }
 
 void Balancer::tend(Instant now, bool by_worker, bool is_pulling) {
   if (domain_.alone()) return;
   is_pulling_ = is_pulling;
   load_reporter_.tend(now);
-  if (offers_.any()) offers_.take_back(domain_.scheduler.idle_workers() != 0 ? Instant::max() : now);
-  if (const std::size_t best = best_offer(); now >= next_theft_ && best != lifelines_.size()) {
-    // By then the tasks have come, and this domain knows whether it needs more.
-    const int trips = lifelines_[best].offer == Offer::team ? 2 : 1;
-    next_theft_ = now + trips * (messenger_.traffic().round_trip + look_interval / 2);
-    accept(lifelines_[best]);
+  const Scheduler& scheduler = domain_.scheduler;
+  const bool is_idle = scheduler.idle_workers() != 0;
+  if (is_idle) policy_.note_lull(now);
+  if (offers_.any()) offers_.take_back(is_idle ? Instant::max() : now);
+  steal(now);
+  if (now < next_look_) return;
+
+  PeerLoads& loads = domain_.peer_loads;
+  const auto is_waiting = [](const Thief& thief) {
+    return thief.is_hungry && thief.wish.hunger == Hunger::idle;
+  };
+  if ((rules_.plain || std::ranges::any_of(thieves_, is_waiting)) &&
+      loads.splits.load(relaxed) != most_splits)
+    loads.splits.store(most_splits, relaxed);
+  if (by_worker && count_thieves(now) != 0 && scheduler.ready_tasks() <= 1) return policy_.note_lull(now);
+  policy_.watch(now, messenger_.traffic().round_trip);
+  if (!is_idle) make_offers(now);
+  if (!is_idle && now >= next_call_ && loads.has_priorities.load(relaxed)) {
+    next_call_ = now + call_interval;
+    call_thieves();
   }
-  if (is_idle()) {
-    for (Lifeline& lifeline : lifelines_) {
-      if (std::exchange(lifeline.registered, true)) continue;
-      messenger_.begin(Topic::hungry).put(domain_.scheduler.idle_workers());
-      messenger_.send(lifeline.peer, {.priority = rma::control_priority, .patience = look_interval});
-    }
-  }
-  if (hungry_.empty() || now < next_look_) return;
-  std::atomic<std::int32_t>& splits = domain_.peer_loads.splits;
-  if (splits.load(relaxed) != most_splits) splits.store(most_splits, relaxed);
-  if (by_worker && domain_.scheduler.ready_tasks() <= 1) return;
-  next_look_ = now + look_interval;
-  if (domain_.scheduler.idle_workers() == 0) make_offers(now);
+  const auto effort = static_cast<std::int64_t>(policy_.take_effort());
+  next_look_ = now + std::max(look_interval, offers_.any() ? microseconds(0) : effort * rest_for_each_task);
 }
 
 }  // namespace troth::runtime

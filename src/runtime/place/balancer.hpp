@@ -1,15 +1,18 @@
-// Moves waiting tasks to domains that are idle.
+// Moves ready tasks to domains that would finish them sooner. This is the protocol; steal_policy.hpp chooses.
 //
-// An idle domain registers once with each of its lifelines and goes quiet. A lifeline with tasks worth
-// moving, or a task with its whole team, says so. The thief takes up one such offer at a time, for as long as
-// it is idle. The first tasks of a batch are written out beforehand, so the thief claims those with no help;
-// see offers.hpp. The victim sends the rest, or a team, when it hears of the claim. steal_policy.hpp chooses
-// them.
+// 1. An idle domain tells each of its *lifelines*, once, that it is `hungry`, and goes quiet. They are the
+//    domains that are a power of two before it in a ring.
+// 2. A lifeline that has a share for it writes the first tasks out, and says `surplus`.
+// 3. The thief takes up one such offer at a time, for as long as it is idle. It claims the written tasks with
+//    no help; see offers.hpp. The claim brings a `steal` message for any more.
+//
+// A domain with a backlog of the program's priorities also *calls* its thieves now and then. One that has
+// only later work then counts as hungry.
 #pragma once
 
 #include "runtime/place/load_reporter.hpp"
 #include "runtime/place/offers.hpp"
-#include "runtime/promise/dataflow.hpp"
+#include "runtime/place/steal_policy.hpp"
 
 namespace troth::runtime {
 
@@ -18,56 +21,74 @@ class Balancer {
   // Tells the checkpoints that a task is no longer this domain's.
   using LetGo = void (*)(Dataflow&, Task&, Epoch);
 
-  Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go);
+  Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go, const StealRules& rules);
 
   // For `hungry`, `surplus`, `steal` and `standing`.
   void on_stealing(Message& message);
   // A worker that calls this is about to take a ready task, which is then no surplus.
   void tend(Instant now, bool by_worker, bool is_pulling);
+  // The job has its result. The yardstick would otherwise ask for ever.
+  void note_result() { rules_.plain = false; }
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] std::uint64_t stolen() const { return stolen_ + offers_.claimed_tasks(); }
   [[nodiscard]] Offers& offers() { return offers_; }
 
  private:
-  enum class Offer : std::uint8_t { batch, team };
-
-  // How much of an offer is in the thief's word.
-  enum class Written : std::uint8_t { none, some, all };
-
+  struct Offer {
+    std::int64_t priority = no_priority;  // the tasks are at least this urgent
+    std::uint32_t kind = 0;               // of one of them
+    std::uint32_t nanoseconds = 0;        // that such a task takes at the victim
+    Hunger hunger = Hunger::idle;         // that they were chosen for
+    std::uint8_t is_call = 0;             // there are none yet
+    std::uint8_t is_written = 0;          // some are in the thief's word
+    std::uint8_t has_more = 0;
+    std::uint8_t is_team = 0;
+  };
   struct Lifeline {
     Peer peer;
-    bool registered = false;
-    std::optional<Offer> offer;
-    Written written = Written::none;
+    std::optional<Wish> told{};
+    std::optional<Offer> offer{};
   };
   struct Thief {
     Peer peer;
-    std::uint32_t idle_workers;
+    Wish wish{};
+    bool is_hungry = false;
+    Instant expected_until{};  // it has been offered more than was written
   };
 
-  [[nodiscard]] bool is_idle() const;
-  [[nodiscard]] std::size_t best_offer() const;
-  void make_offers(Instant now);
-  void offer(Offer what, std::size_t count, Instant now);
-  Written write_offer(const Thief& thief, Instant now);
+  // As a thief.
+  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] Hunger hunger() const;
+  [[nodiscard]] bool wants(const Offer& offer) const;
+  [[nodiscard]] const Lifeline* best_offer() const;
+  [[nodiscard]] Wish own_wish(Instant now) const;
+  void tell(Lifeline& lifeline, const Wish& wish);
+  void claim(Peer victim, const Offer& offer, Instant now);
+  void steal(Instant now);
+
+  // As a victim.
+  [[nodiscard]] std::size_t count_thieves(Instant now) const;
   Epoch let_go(std::span<Task* const> tasks);
-  void accept(Lifeline& lifeline);
-  void give(Peer thief, Offer what, std::uint32_t idle_workers, std::uint64_t room_bytes);
+  bool offer_to(Thief& thief, Instant now);
+  void make_offers(Instant now);
+  void call_thieves();
+  void give(Peer thief, const Wish& wish, std::uint64_t room_bytes);
 
   Dataflow& flow_;
   Domain& domain_;
   Messenger& messenger_;
   const LetGo let_go_;
+  StealRules rules_;
   LoadReporter load_reporter_;
+  StealPolicy policy_{domain_, rules_};
   Offers offers_{flow_};
   std::vector<Lifeline> lifelines_;
-  std::vector<Thief> hungry_;
-  std::size_t open_offers_ = 0;
-  Instant offers_lapse_;
-  Instant next_look_;
-  Instant next_team_search_;
+  std::vector<Thief> thieves_;
+  Offer last_theft_;
+  Instant stole_at_;
   Instant next_theft_;
-  std::uint32_t first_victim_ = 0;
+  Instant next_look_;
+  Instant next_call_;
   std::uint64_t stolen_ = 0;
   bool is_pulling_ = false;  // a large value, for which tasks are probably waiting
 };

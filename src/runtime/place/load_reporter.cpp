@@ -1,5 +1,7 @@
 #include "runtime/place/load_reporter.hpp"
 
+#include "runtime/place/move_cost.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -10,13 +12,16 @@ constexpr milliseconds report_interval{100};
 constexpr milliseconds least_grain{2};
 constexpr milliseconds most_grain{1000};
 constexpr std::int32_t most_moves = 256;
+constexpr std::uint64_t sample_bytes = 256 << 10;
+constexpr std::chrono::seconds longest_memory{60};
 
 }  // namespace
 
-LoadReporter::LoadReporter(Domain& domain, Messenger& messenger)
+LoadReporter::LoadReporter(Domain& domain, Messenger& messenger, double memory)
     : domain_(domain),
       peer_loads_(domain.peer_loads),
       messenger_(messenger),
+      memory_(memory),
       started_(domain.clock.now()),
       last_report_(started_),
       first_moves_(most_moves) {}
@@ -29,10 +34,29 @@ void LoadReporter::read_standing(Message& message) {
 void LoadReporter::tend(Instant now) {
   if (now < next_look_) return;
   next_look_ = now + load_look_interval;
+  measure_link(now);
   measure_network(now);
   own_.short_of_memory = domain_.budget.used() > domain_.budget.tight() ? 1 : 0;
   if (now >= last_report_ + report_interval) report(now);
   peer_loads_.note(domain_.index, own_);
+}
+
+void LoadReporter::measure_link(Instant now) {
+  const rma::Traffic traffic = messenger_.traffic();
+  if (const std::uint64_t bytes = traffic.bytes_received - sampled_.bytes_received; bytes >= sample_bytes) {
+    const Duration took = traffic.awaited - std::exchange(sampled_, traffic).awaited;
+    const double sample = 1000.0 * static_cast<double>(took.count()) / static_cast<double>(bytes);
+    link_picoseconds_ += (sample - link_picoseconds_) / 4;
+    link_known_until_ =
+        std::min(now + longest_memory,
+                 std::max(now, link_known_until_) + std::chrono::duration_cast<Duration>(memory_ * took));
+  }
+  // A link that seems thin is no longer used, so nothing else would correct that.
+  if (now > link_known_until_) link_picoseconds_ = 0;
+  const double figure =
+      link_picoseconds_ > 2 * cpu_picoseconds_a_byte(domain_) ? std::min(link_picoseconds_, 1e9) : 0;
+  std::uint32_t& own = links_[domain_.index];
+  if (figure > 1.25 * own || figure < 0.75 * own) own = static_cast<std::uint32_t>(figure);
 }
 
 void LoadReporter::measure_network(Instant now) {
@@ -40,9 +64,11 @@ void LoadReporter::measure_network(Instant now) {
   const auto publish = [](std::atomic<std::uint32_t>& figure, std::int64_t value) {
     if (figure.load(relaxed) != value) figure.store(static_cast<std::uint32_t>(value), relaxed);
   };
-  // The CPU and the time that a byte takes are judged from how far away peers are. The mean round trip will
-  // not do for that, since it includes the tasks that their workers were in.
-  publish(peer_loads_.picoseconds_a_byte, domain_.uplink.slow.load(relaxed) ? 4000 : 500);
+  // A sender's thin link shows at all of its thieves, and one thief's only there.
+  std::vector<std::uint32_t> links;
+  for (const auto& link : links_) links.push_back(link.second);
+  std::ranges::sort(links);
+  publish(peer_loads_.picoseconds_a_byte, std::max(cpu_picoseconds_a_byte(domain_), links[links.size() / 2]));
   const Duration grain = std::clamp<Duration>(3 * round_trip, least_grain, most_grain);
   publish(peer_loads_.grain_nanoseconds, std::chrono::floor<milliseconds>(grain) / Duration(1));
 

@@ -10,6 +10,16 @@ namespace troth::runtime {
 // The CPU for one message in a batch.
 inline constexpr std::chrono::microseconds message_time{1};
 
+// The CPU that a byte takes at each end is judged from how far away peers are. The mean round trip will not
+// do for that, since it includes the tasks that their workers were in.
+inline std::uint32_t cpu_picoseconds_a_byte(const Domain& domain) {
+  return domain.uplink.slow.load(std::memory_order_relaxed) ? 4000 : 500;
+}
+
+inline Duration cpu_to_move(const Domain& domain, std::uint64_t bytes) {
+  return Duration(bytes * cpu_picoseconds_a_byte(domain) / 1000);
+}
+
 // The task itself, its result, and a request and a value for each input.
 inline std::size_t messages_for(const Task& task) { return 2 * std::size_t{task.input_count} + 2; }
 

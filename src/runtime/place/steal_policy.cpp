@@ -7,162 +7,199 @@ namespace troth::runtime {
 namespace {
 
 using std::chrono::microseconds;
+using enum RunQueue::Verdict;
 
+// What the two housekeepers add to a move's trips.
+constexpr microseconds handling_time{200};
 // A message that shares no packet costs about as much as this.
 constexpr std::size_t lone_message_bytes = 4096;
-constexpr std::size_t light_bytes = 2048;
-// Brief kinds are seldom timed, so one that waits this long may have turned long.
-constexpr std::chrono::milliseconds doubt{100};
-constexpr std::size_t largest_trial = 256;
-// A queue is locked while a batch is chosen from it.
-constexpr std::size_t largest_batch = 4096;
-constexpr std::size_t sampled_tasks = 64;
-constexpr std::size_t longest_search = 2048;
-
-void shed(RunQueue& queue, std::size_t limit, const std::function<bool(Task&)>& take) {
-  using enum RunQueue::Verdict;
-  queue.shed(0, [&](Task& task) { return limit-- == 0 ? stop : take(task) ? leaves : stays; });
-}
+// A queue is locked while it is looked at. A look ends once this many tasks in a row have stayed.
+constexpr std::size_t window = 16;
+constexpr std::size_t largest_share = 4096;
 
 bool is_placed(const Task& task) { return task.spec.place.by != place::rule::anywhere; }
 
+bool can_move(const Task& task) {
+  return !task.tied_to_node() && task.spec.kind != forward_kind && task.spec.kind != receive_kind &&
+         task.reserved_bytes == 0;
+}
+
+Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
+
 }  // namespace
 
-StealPolicy::StealPolicy(Domain& domain, Duration round_trip)
-    : domain_(domain),
-      round_trip_(round_trip),
-      steal_time_(2 * round_trip + microseconds(200)),
-      ready_(domain.scheduler.ready_tasks()) {}
+// One thief's, while it is being chosen.
+struct StealPolicy::Share {
+  const Wish& wish;
+  std::int64_t thief_workers;
+  std::int64_t thieves;
+  Duration booked;      // of the port
+  Duration all_work{};  // in the queues at first
+  Duration backlog{};   // for how long the last of them would wait
+  Duration due{};       // from the queues that have been looked at
+  Duration work{};
+  Duration transfer{};
+  std::vector<Task*> tasks{};
+  std::size_t room = largest_share;  // for tasks in all
+};
 
-// A family follows its root unless it is placed.
-Duration StealPolicy::work_of(const Task& task) const {
-  const KindRecord& kind = domain_.kinds[task.spec.kind];
-  const std::uint32_t family = is_placed(task) ? 0 : kind.family_nanoseconds[task.spec.depth].load(relaxed);
-  return Duration(std::max(kind.nanoseconds.load(relaxed), family));
-}
-
-// The rest of a queue is taken to be like the last of the sample: a loop's tasks are alike, and a recursion's
-// shrink.
-Duration StealPolicy::work_in(RunQueue& queue) const {
-  Duration sum{};
-  Duration last{};
-  std::size_t seen = 0;
-  shed(queue, sampled_tasks, [&](Task& task) {
-    sum += last = std::max<Duration>(work_of(task), message_time);
-    ++seen;
-    return false;
-  });
-  return sum + last * static_cast<std::int64_t>(std::max(queue.size(), seen) - seen);
-}
-
-StealPolicy::Verdict StealPolicy::judge(Task& task) const {
-  if (task.tied_to_node() || task.spec.kind == forward_kind || task.spec.kind == receive_kind ||
-      task.reserved_bytes != 0)
-    return Verdict::stays;
-  const Duration waited = microseconds(domain_.microseconds.load(relaxed) - task.ready_at);
-  if (is_placed(task)) return pays_to_lend(task, waited) ? Verdict::is_lent : Verdict::stays;
-
-  const KindRecord& kind = domain_.kinds[task.spec.kind];
-  const Duration backlog(kind.nanoseconds.load(relaxed) * (ready_ / domain_.scheduler.workers()));
-  if (waited + backlog < steal_time_) return Verdict::stays;
-  // Its result keeps its home, and so comes back.
-  const std::uint64_t bytes =
-      bytes_to_move(domain_, task, [](const Cell&) { return 0U; }) + kind.output_bytes.load(relaxed);
-  const Duration transfer(domain_.peer_loads.nanoseconds_to_move(bytes));
-  const Duration late = waited - steal_time_ - transfer;
-  const Duration work = work_of(task);
-  if (work >= work_worth_moving(task, transfer))
-    return (late + backlog).count() >= 0 ? Verdict::goes : Verdict::stays;
-  if (work != Duration{} && bytes > light_bytes) return Verdict::stays;
-  const bool seems_brief = work != Duration{} && !kind.spawns.load(relaxed);
-  return late >= (seems_brief ? doubt : Duration{}) ? Verdict::goes_on_trial : Verdict::stays;
-}
-
-// Nothing follows a placed task, so it alone pays for its messages. A team within one machine sends no
-// packets that these could share. Its result has to come back too, since its readers were placed near it.
-bool StealPolicy::pays_to_lend(Task& task, Duration waited) const {
-  const PeerLoads& loads = domain_.peer_loads;
-  const std::size_t bytes = task.input_bytes();
-  if (waited < 4 * (steal_time_ + Duration(loads.nanoseconds_to_move(bytes))) + microseconds(2000))
-    return false;
-  const Duration work = work_of(task);
-  const Duration cost(loads.nanoseconds_to_move(bytes + messages_for(task) * lone_message_bytes));
-  return work == Duration{} || (work >= 2 * cost && (work >= round_trip_ || !is_confined(task)));
-}
-
-bool StealPolicy::is_confined(const Task& task) const {
-  return domain_.logical_machines.machines_in(task.spec.team) == 1;
+void StealPolicy::watch(Instant now, Duration round_trip) {
+  const Scheduler& scheduler = domain_.scheduler;
+  round_trip_ = round_trip;
+  ready_ = scheduler.ready_tasks();
+  const Mark mark{now, static_cast<std::int64_t>(ready_) + taken_, domain_.total(&WorkerState::finished)};
+  if (ready_ == 0) note_lull(now);
+  if (older_.time <= busy_since_) older_ = newer_ = mark;
+  // A pace is that of a few tasks on each worker, and of a move's time.
+  if (mark.finished >= newer_.finished + 2 * std::int64_t{scheduler.workers()} &&
+      now >= newer_.time + times(rules_.trips, round_trip))
+    older_ = std::exchange(newer_, mark);
+  if (mark.finished != last_finish_.finished) last_finish_ = mark;
+  const std::int64_t drained = older_.queued - mark.queued;
+  const Duration each = std::max((now - older_.time) / std::max<std::int64_t>(drained, 1),
+                                 (now - last_finish_.time) / scheduler.workers());
+  drained_in_ = drained > 0 ? each * static_cast<std::int64_t>(ready_) : Duration::max();
 }
 
 bool StealPolicy::is_team_root(const Task& task) const {
   return (task.spec.flags & TaskSpec::routed) != 0 && !is_placed(task) && is_confined(task);
 }
 
-void StealPolicy::visit_team_roots(const std::function<bool(Task&)>& take) const {
-  for (WorkerState& thread : domain_.scheduler.worker_threads()) {
-    shed(thread.queue, longest_search,
-         [&](Task& task) { return is_team_root(task) && judge(task) != Verdict::stays && take(task); });
-  }
+bool StealPolicy::is_confined(const Task& task) const {
+  return domain_.logical_machines.machines_in(task.spec.team) == 1;
 }
 
-std::size_t StealPolicy::count_team_roots() const {
-  std::size_t roots = 0;
-  visit_team_roots([&](Task& /*root*/) {
-    ++roots;
-    return false;
-  });
-  return roots;
+Duration StealPolicy::age_of(const Task& task) const {
+  const Duration age = microseconds(domain_.microseconds.load(relaxed) - task.ready_at);
+  return is_placed(task) ? times(rules_.placed_age, age) : age;
 }
 
-Task* StealPolicy::take_team_root(const std::function<bool(Task&)>& admits) {
-  Task* taken = nullptr;
-  visit_team_roots([&](Task& root) {
-    return taken == nullptr && admits(root) && pin_arguments(domain_, root) && (taken = &root) != nullptr;
-  });
-  return taken;
+// A family follows its root unless it is placed.
+Duration StealPolicy::work_of(const Task& task) const {
+  const KindRecord& kind = domain_.kinds[task.spec.kind];
+  const std::uint32_t family = is_placed(task) ? 0 : kind.family_nanoseconds[task.spec.depth].load(relaxed);
+  const Duration wait = std::min(times(rules_.trust_in_age, age_of(task)), drained_in_);
+  const double workers = domain_.scheduler.workers();
+  return std::max(Duration(std::max({kind.nanoseconds.load(relaxed), family, 1U})),
+                  times(workers / std::max(workers, static_cast<double>(ready_)), wait));
 }
 
-StealPolicy::Surplus StealPolicy::surplus(std::size_t enough) const {
-  Surplus found;
-  for (WorkerState& thread : domain_.scheduler.worker_threads()) {
-    if (found.tasks >= enough) break;
-    if (thread.queue.top() == no_priority) continue;
-    shed(thread.queue, 8, [&](Task& task) {
-      found.any_confined = found.any_confined || is_confined(task);
-      found.tasks += !is_team_root(task) && judge(task) != Verdict::stays ? 1 : 0;
-      return false;
+std::size_t StealPolicy::anywhere_in(const RunQueue& queue) {
+  dice_ = child_name(dice_, 0);
+  const std::size_t size = queue.size();
+  return size <= window ? window : window + dice_ % (size - window) / window * window;
+}
+
+// The last to run are counted in full, since a recursion's are its largest. A sample stands for the rest.
+Duration StealPolicy::work_in(RunQueue& queue, std::int64_t before) {
+  const auto sum_from = [&](std::size_t skip) {
+    Duration sum{};
+    std::int64_t seen = 0;
+    queue.shed(skip, [&](Task& task) {
+      if (task.spec.priority < before) sum += work_of(task);
+      return ++seen == window ? stop : stays;
     });
-  }
-  return found;
+    effort_ += seen;
+    return std::pair(sum, std::max<std::int64_t>(seen, 1));
+  };
+  const std::size_t size = queue.size();
+  if (size <= window) return size == 0 ? Duration{} : sum_from(0).first;
+  const auto [sample, seen] = sum_from(anywhere_in(queue));
+  return sum_from(0).first + sample / seen * static_cast<std::int64_t>(size - window);
 }
 
-std::vector<Task*> StealPolicy::take_batch(std::uint32_t idle_workers, std::size_t thieves,
-                                           std::uint32_t first_queue,
-                                           const std::function<bool(Task&)>& admits) {
-  std::vector<Task*> taken;
-  Duration share{};
-  Duration loan = idle_workers * (4 * round_trip_ + microseconds(1000));
-  const std::span<WorkerState> threads = domain_.scheduler.worker_threads();
-  for (std::size_t i = 0; i < threads.size(); ++i) {
-    RunQueue& queue = threads[(first_queue + i) % threads.size()].queue;
-    share += work_in(queue) / static_cast<std::int64_t>(thieves + 1);
-    const std::size_t end = std::min(largest_batch, taken.size() + (queue.size() + 1) / 2);
-    shed(queue, end - taken.size() + 8, [&](Task& task) {
-      if (share <= Duration{} || taken.size() == end || is_team_root(task)) return false;
-      const Verdict verdict = judge(task);
-      if (verdict == Verdict::stays || (verdict != Verdict::goes && taken.size() >= largest_trial))
-        return false;
-      if (verdict == Verdict::is_lent && loan <= Duration{} && taken.size() >= idle_workers) return false;
-      if ((admits && !admits(task)) || !pin_arguments(domain_, task)) return false;
-      const Duration work = std::max<Duration>(work_of(task), message_time);
-      share -= work;
-      loan -= work;
-      ready_ -= std::min<std::size_t>(ready_, 1);
-      taken.push_back(&task);
-      return true;
-    });
+// The CPU that a move takes at each end.
+Duration StealPolicy::cost_of(const Task& task, std::uint64_t bytes) const {
+  const std::size_t messages = messages_for(task);
+  if (!is_placed(task))
+    return cpu_to_move(domain_, bytes) + static_cast<std::int64_t>(messages) * message_time;
+  // Nothing follows it, so its messages go alone. From a team of one machine each wakes a quiet connection.
+  return std::max(cpu_to_move(domain_, bytes + messages * lone_message_bytes),
+                  is_confined(task) ? round_trip_ / 2 : Duration{});
+}
+
+// Returns the time that its bytes would take, if the task should go.
+std::optional<Duration> StealPolicy::weigh(Task& task, Duration work, const Share& share) const {
+  const Wish& wish = share.wish;
+  if (task.spec.priority >= wish.before ||
+      (wish.hunger != Hunger::idle && (is_placed(task) || is_team_root(task))))
+    return {};
+  // Its result keeps its home, and so comes back.
+  const std::uint64_t bytes = bytes_to_move(domain_, task, [](const Cell&) { return 0U; }) +
+                              domain_.kinds[task.spec.kind].output_bytes.load(relaxed);
+  if (work < times(rules_.least_gain, cost_of(task, bytes))) return {};
+  const Duration transfer =
+      std::max(cpu_to_move(domain_, bytes), Duration(bytes * wish.picoseconds_a_byte / 1000));
+  const Duration move = times(rules_.trips + (task.input_count != 0 ? rules_.input_trips : 0), round_trip_) +
+                        handling_time + transfer;
+  if (is_placed(task) && age_of(task) < move) return {};
+
+  // The other thieves are taken to get as much, through the same port.
+  const double left = 1 - 1.0 * share.thieves * share.work / std::max(share.all_work, Duration(1));
+  const Duration here = times(left, share.backlog) + work;
+  const Duration there = move + share.booked + share.thieves * share.transfer +
+                         std::max(share.work / share.thief_workers + work,
+                                  Duration(task.spec.kind == wish.kind ? wish.nanoseconds : 0) *
+                                      (std::ssize(share.tasks) / share.thief_workers + 1));
+  return there < here ? std::optional(transfer) : std::nullopt;
+}
+
+RunQueue::Verdict StealPolicy::judge(Task& task, Share& share, const Admits& admits) const {
+  if (!can_move(task)) return stays;
+  const Duration work = rules_.plain ? Duration{} : work_of(task);
+  const std::optional<Duration> transfer = rules_.plain ? Duration{} : weigh(task, work, share);
+  if (!transfer) return stays;
+  // A team may be any amount of work, so it ends the share.
+  if (is_team_root(task)) share.room = 0;
+  if (!admits(task) || !pin_arguments(domain_, task)) return stays;
+  share.work += work;
+  share.transfer += *transfer;
+  share.tasks.push_back(&task);
+  return leaves;
+}
+
+std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::size_t thieves,
+                                           const Admits& admits) {
+  const Instant now = domain_.clock.now();
+  const Duration booked = std::max(port_free_at_, now) - now;
+  const Topology::Shape shape = domain_.attempt.topology.shape(thief);
+  Share share{wish, std::int64_t{shape.nodes} * shape.workers, static_cast<std::int64_t>(thieves), booked};
+  std::vector<std::pair<RunQueue*, Duration>> queues;
+  for (WorkerState& thread : domain_.scheduler.worker_threads()) {
+    share.all_work += queues.emplace_back(&thread.queue, work_in(thread.queue, wish.before)).second;
   }
-  return taken;
+  const std::size_t workers = domain_.scheduler.workers();
+  share.backlog = share.all_work / workers;
+  if (wish.hunger != Hunger::late)
+    share.backlog =
+        std::max(share.backlog, std::min(times(rules_.trust_in_load, now - busy_since_), drained_in_));
+  // Or the two would pass their last tasks to and fro.
+  if (wish.hunger == Hunger::soon) share.room = std::min(share.room, std::max(ready_, workers) - workers);
+  std::ranges::stable_sort(queues, std::greater{}, &std::pair<RunQueue*, Duration>::second);
+  const double part = static_cast<double>(share.thief_workers) /
+                      static_cast<double>(domain_.scheduler.workers() + share.thieves * share.thief_workers);
+  for (const auto& [queue, work] : queues) {
+    share.due += times(part, work);
+    const std::size_t half = share.tasks.size() + (queue->size() + 1) / 2;
+    const auto is_full = [&] {
+      return share.tasks.size() >= share.room ||
+             (rules_.plain ? share.tasks.size() >= half : share.work >= share.due);
+    };
+    // The second look is so that tasks which stay hide no others.
+    for (const std::size_t skip : {std::size_t{0}, anywhere_in(*queue)}) {
+      std::size_t stayed = 0;
+      if (is_full() || skip >= queue->size()) break;
+      queue->shed(skip, [&](Task& task) {
+        const RunQueue::Verdict verdict = is_full() || stayed == window ? stop : judge(task, share, admits);
+        stayed = verdict == stays ? stayed + 1 : 0;
+        ++effort_;
+        return verdict;
+      });
+    }
+  }
+  port_free_at_ = now + booked + share.transfer;
+  taken_ += std::ssize(share.tasks);
+  return std::move(share.tasks);
 }
 
 }  // namespace troth::runtime

@@ -1,55 +1,88 @@
 // Which of a domain's ready tasks go to a thief.
 //
-// A task may go if it would otherwise wait longer than the move takes, and its work is at least twice what
-// the move costs. Of such work, the domain and each of its thieves get an even share. A thief then shares
-// with its own thieves, so one loop's tasks reach every domain in a logarithmic number of steps.
+// One rule decides: a task goes if the thief would finish it sooner than this domain would, and its work is
+// worth the CPU that the move takes. Tasks are looked at from the last to run, so those that go are a
+// recursion's largest. The domain and its thieves end with even shares, and each thief shares in turn.
+//
+// A task's work is estimated from others of its kind, which heavy tails and changes defeat. So the estimate
+// is only a floor. While the queues do not drain, a task is expected to wait as long again as it has, and its
+// work is its share of that time. Any task therefore goes in the end, and the moves that were not worth it
+// cost a bounded part of the time that their tasks had waited.
 #pragma once
 
 #include "runtime/domain/domain.hpp"
+#include "runtime/place/steal_rules.hpp"
 
 namespace troth::runtime {
 
-// It holds for one look at the queues.
+enum class Hunger : std::uint32_t {
+  idle,  // a worker is
+  soon,  // it has fewer tasks queued than it has workers
+  late,  // it is busy, but with work that is less urgent than the victim's
+};
+
+// What a thief says of itself.
+struct Wish {
+  auto operator<=>(const Wish&) const = default;  // the better thief is the lesser
+
+  Hunger hunger = Hunger::idle;
+  std::uint32_t nanoseconds = 0;  // that a task of `kind` takes it, if it seems slow
+  std::uint32_t kind = 0;
+  std::uint32_t picoseconds_a_byte = 0;  // on its link, or 0 if that is not what limits it
+  std::int64_t before = no_priority;     // it takes only what is more urgent
+};
+
+// For the housekeeper.
 class StealPolicy {
  public:
-  struct Surplus {
-    std::size_t tasks = 0;      // that may go; the count stops soon after the number that was asked for
-    bool any_confined = false;  // so a search for team roots may find some
-  };
+  // Asked about each task that would go.
+  using Admits = std::function<bool(Task&)>;
 
-  StealPolicy(Domain& domain, Duration round_trip);
+  StealPolicy(Domain& domain, const StealRules& rules) : domain_(domain), rules_(rules) {}
 
-  [[nodiscard]] Surplus surplus(std::size_t enough) const;
+  // Call it every so often, whether or not there are thieves.
+  void watch(Instant now, Duration round_trip);
+  // The domain has no task to spare.
+  void note_lull(Instant now) { busy_since_ = now; }
   // Takes one thief's share off the queues. `thieves` counts it and those that are still to be served.
-  // It asks `admits`, if that is given, about each task that would go.
-  std::vector<Task*> take_batch(std::uint32_t idle_workers, std::size_t thieves, std::uint32_t first_queue,
-                                const std::function<bool(Task&)>& admits = {});
+  std::vector<Task*> take_share(Peer thief, const Wish& wish, std::size_t thieves, const Admits& admits);
+  // How many tasks have been looked at since the last call.
+  std::size_t take_effort() { return std::exchange(effort_, 0); }
 
-  // A *team root* was given a team within this machine, and has not begun to use it, so it can have another
-  // instead. Nothing is cheaper to move for its work, since all that it spawns goes too.
-  [[nodiscard]] std::size_t count_team_roots() const;
-  Task* take_team_root(const std::function<bool(Task&)>& admits);
+  // It was given a team within this machine, and has not begun to use it, so it can have another instead.
+  [[nodiscard]] bool is_team_root(const Task& task) const;
 
  private:
-  enum class Verdict : std::uint8_t {
-    stays,
-    goes,
-    goes_on_trial,  // its work is not known, or has been known to be misjudged
-    is_lent,        // it has a place, so only enough such tasks go to keep the thief busy for a few trips
+  // The queues at one moment. Tasks that thieves have had since count as still there.
+  struct Mark {
+    Instant time;
+    std::int64_t queued = 0;
+    std::int64_t finished = 0;
   };
+  struct Share;
 
-  [[nodiscard]] Duration work_of(const Task& task) const;
-  [[nodiscard]] Duration work_in(RunQueue& queue) const;
-  [[nodiscard]] Verdict judge(Task& task) const;
-  [[nodiscard]] bool pays_to_lend(Task& task, Duration waited) const;
   [[nodiscard]] bool is_confined(const Task& task) const;
-  [[nodiscard]] bool is_team_root(const Task& task) const;
-  void visit_team_roots(const std::function<bool(Task&)>& take) const;
+  [[nodiscard]] Duration cost_of(const Task& task, std::uint64_t bytes) const;
+  [[nodiscard]] std::optional<Duration> weigh(Task& task, Duration work, const Share& share) const;
+  [[nodiscard]] Duration age_of(const Task& task) const;
+  [[nodiscard]] Duration work_of(const Task& task) const;
+  Duration work_in(RunQueue& queue, std::int64_t before);
+  RunQueue::Verdict judge(Task& task, Share& share, const Admits& admits) const;
+  std::size_t anywhere_in(const RunQueue& queue);
 
   Domain& domain_;
-  const Duration round_trip_;
-  const Duration steal_time_;  // from an offer until the thief has the task's inputs, bytes aside
-  std::size_t ready_;          // tasks left in the queues
+  const StealRules& rules_;
+  Duration round_trip_{};
+  Instant busy_since_;
+  Instant port_free_at_;  // when it will have sent the bytes of earlier shares
+  Mark older_;
+  Mark newer_;
+  Mark last_finish_;
+  std::size_t ready_ = 0;
+  Duration drained_in_{};  // at the pace since the older mark
+  std::int64_t taken_ = 0;
+  std::size_t effort_ = 0;
+  std::uint64_t dice_ = 0;
 };
 
 }  // namespace troth::runtime
