@@ -62,6 +62,7 @@ struct Reading {
   Count nodes = 0;
 };
 
+// Only a task with no effects may draw one, since a cut can have any other replayed.
 Count last_stamp = 0;
 Count draw_stamp() { return ++last_stamp; }
 
@@ -167,7 +168,7 @@ future<Count> root(const std::vector<std::string>& arguments) {
   const Count seed = std::stoull(arguments.at(0));
   const Shape shape(seed);
   const future<Tree> mesh =
-      spawn<grow>({.place = on_machine(1)}, ++last_stamp, Count{0}, shape.mesh_depth, Count{1});
+      spawn<grow>({.place = on_machine(1)}, spawn<draw_stamp>(), Count{0}, shape.mesh_depth, Count{1});
   return spawn<run_round>(seed, shape.rounds, Count{0}, mesh, mesh, std::vector<Reading>());
 }
 
@@ -179,7 +180,7 @@ Program systems_program(std::uint64_t seed) {
   const systems::Shape shape(seed);
   Program program{.entry = &detail::enter<systems::root>,
                   .arguments = {std::to_string(seed)},
-                  .tasks = 2 + nodes_of(shape.mesh_depth) + shape.rounds,
+                  .tasks = 3 + nodes_of(shape.mesh_depth) + shape.rounds,
                   .ample_bytes = std::size_t{32} << 20};
   std::uint64_t sum = 0;
   for (std::uint32_t turn = 0; turn < shape.rounds * shape.count; ++turn) {
