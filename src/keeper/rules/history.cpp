@@ -47,7 +47,14 @@ void History::end(const std::string& reason, double at) {
   entries_.back().update({{"ended_at", moment(at)}, {"ended_because", brief_reason(reason)}});
 }
 
-void History::reopen() { entries_.back().update({{"ended_at", nullptr}, {"ended_because", nullptr}}); }
+void History::note_final_cut() {
+  if (lacks("ended_at")) entries_.back()["final_cut"] = true;
+}
+
+void History::reopen() {
+  entries_.back().update({{"ended_at", nullptr}, {"ended_because", nullptr}});
+  entries_.back().erase("final_cut");
+}
 
 void History::note_casualties(std::vector<Casualty> casualties) {
   if (entries_.empty()) return;

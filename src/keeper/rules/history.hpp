@@ -26,6 +26,8 @@ class History {
   // These two keep what they were first told.
   void note_running(std::uint64_t restored_tasks, double at);
   void end(const std::string& reason, double at);
+  // It is about to end with all its work saved.
+  void note_final_cut();
   void reopen();
   // The earlier ones are left out.
   void note_casualties(std::vector<Casualty> casualties);

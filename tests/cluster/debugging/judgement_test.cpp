@@ -100,6 +100,36 @@ TEST(JobProgress, EveryPartCountsOnceWhoeverReportsIt) {
   EXPECT_DOUBLE_EQ(second.total().fraction, 0.25);
 }
 
+TEST(JobProgress, AGroupThatHasLostItsMachineRunsAfterAnother) {
+  using std::chrono::seconds;
+  keeper::JobProgress progress({});
+  // A group gains one level of its 91 in a second.
+  const auto left_at = [&](int second, int last_groups, keeper::GroupTally groups) {
+    const auto level = [](int steps) { return static_cast<char>(launch::PartProgress::nothing + steps); };
+    const std::string levels = std::string(3, level(second)) + level(last_groups);
+    progress.note({.parts = {4, 0, levels}, .groups = std::move(groups)}, Instant(seconds(second)));
+    return progress.seconds_left(Instant(seconds(second))).value_or(-1);
+  };
+  left_at(1, 1, {.out = 4, .running = 4});
+  EXPECT_NEAR(left_at(31, 31, {.out = 4, .running = 4}), 60, 0.01);
+  EXPECT_NEAR(left_at(31, 31, {.out = 4, .running = 3, .recovering = 1}), 120, 0.01);
+  EXPECT_NEAR(left_at(81, 31, {.out = 4, .running = 3, .recovering = 1}), 70, 0.01);
+  EXPECT_EQ(left_at(82, 31, {.out = 4, .recovering = 4}), -1);
+}
+
+TEST(JobProgress, TasksFallOnlyByWhatIsLost) {
+  keeper::JobProgress progress({});
+  const auto tasks_at = [&](std::uint64_t of_trunk, keeper::GroupTally groups) {
+    progress.note({.tasks = of_trunk, .groups = std::move(groups)}, {});
+    return progress.tasks_with_groups();
+  };
+  EXPECT_EQ(tasks_at(2, {.tasks = 200}), 202U);
+  EXPECT_EQ(tasks_at(2, {.tasks = 100, .done = 1}), 202U);
+  EXPECT_EQ(tasks_at(102, {.tasks = 110, .done = 1}), 212U);
+  EXPECT_EQ(tasks_at(102, {.tasks = 80, .done = 1, .tasks_rerun = 30}), 182U);
+  EXPECT_EQ(tasks_at(102, {.done = 1, .tasks_rerun = 30}), 102U);
+}
+
 TEST(JobProgress, ManyPartsTakeNoMoreRoom) {
   runtime::ClaimedProgress domain;
   for (std::uint32_t index = 70'000; index < 100'000; ++index) domain.claim(1, part(index, 100'000));

@@ -198,8 +198,12 @@ void Job::advance(const Tallies& tallies) {
   if (const auto own = tallies.find(current_->order().token); own != tallies.end()) hear(own->second);
   if (!current_->ending()) watch_trunk();
   if (!current_->ending()) current_->signal().finishing ? finish() : drive();
-  if (const std::optional<Ending> ending = current_ ? current_->ending() : std::nullopt)
-    ending->kind == Ending::Kind::fails_job ? end("failed", ending->reason) : close_attempt(*ending);
+  const std::optional<Ending> ending = current_ ? current_->ending() : std::nullopt;
+  if (!ending) return;
+  if (ending->kind == Ending::Kind::gives_way && current_->signal().paused &&
+      !ending->reason.ends_with(unsaved_work))
+    history().note_final_cut();
+  ending->kind == Ending::Kind::fails_job ? end("failed", ending->reason) : close_attempt(*ending);
 }
 
 void Job::hear(const Tally& tally) {
@@ -429,10 +433,12 @@ void Job::end(const std::string& state, const std::string& error) {
   note_casualties();
   latest_ = Names();
   if (state != "done") {
+    const std::uint64_t kept_tasks = count_tasks();
     if (current_) close_attempt({});
     record_.groups.out = 0;
     result_.reset();
     record_.figures = spent_figures();
+    record_.figures["tasks"] = std::max(kept_tasks, record_.earlier_tasks + record_.groups.tasks);
     if (state == "cancelled" && !found_ && !record_.result.hash.empty())
       record_.figures["discarded_result"] = record_.result.hash;
     record_.copies.clear();
@@ -442,6 +448,7 @@ void Job::end(const std::string& state, const std::string& error) {
     // Clients see it as running for a moment longer.
     note_spent(current_->tally());
     record_.checkpoint_effort = current_->progress().total();
+    record_.checkpoint_effort.tasks = count_tasks();
   }
   record_.lacking.clear();
   record_.result_figures = nullptr;
@@ -550,6 +557,7 @@ Json Job::summary() const {
   summary["waiting"] = leave_of_all() && crew_.is_vacating() ? "saving the work of its groups" : waiting_;
   summary["waits_for"] = waits_for_;
   summary["held"] = saved_.held;
+  summary["queued_again"] = state() == "running" && !current_ && placement_.is_aside();
   if (delivery_) summary["out_token"] = delivery_->token();
   if (const Job* const source = current_ ? nullptr : awaited_source()) {
     const std::string& id = source->saved_.submission.id;
@@ -568,7 +576,6 @@ Json Job::summary() const {
                   {"cpu_seconds", record_.earlier_cpu_seconds + tally.cpu_seconds}});
   summary["groups"] = group_figures();
   summary["tasks"] = count_tasks();
-  if (tally.groups.recovering > 0) summary["seconds_left"] = nullptr;
   if (!current_) return summary;
   summary.update({{"tasks_waiting", tally.waiting},
                   {"tasks_ready", tally.ready},

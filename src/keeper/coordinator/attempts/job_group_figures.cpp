@@ -33,7 +33,9 @@ bool Job::has_unsaved_groups() const {
 }
 
 std::uint64_t Job::count_tasks() const {
-  return (current_ ? current_->progress().total() : record_.checkpoint_effort).tasks + record_.groups.tasks;
+  if (!current_) return record_.checkpoint_effort.tasks + record_.groups.tasks;
+  const JobProgress& progress = current_->progress();
+  return std::max(progress.total().tasks + record_.groups.tasks, progress.tasks_with_groups());
 }
 
 Json Job::group_figures() const {

@@ -19,14 +19,7 @@ class JobProgress {
     if (tasks == 0) start_ = {.fraction = std::min(start_.fraction, 0.0)};
   }
 
-  void note(const Tally& tally, Instant at) {
-    since_ = {tally.tasks, tally.work_seconds, tally.fraction, start_.parts};
-    since_.parts.include(tally.parts);
-    since_.fraction = std::max(since_.fraction, since_.parts.fraction());
-    if (since_.fraction <= std::max({0.0, start_.fraction, latest_.fraction})) return;
-    latest_ = {since_.fraction, at};
-    if (first_.fraction < 0) first_ = latest_;
-  }
+  void note(const Tally& tally, Instant at);
 
   [[nodiscard]] const Effort& at_start() const { return start_; }
   [[nodiscard]] Effort total() const {
@@ -34,34 +27,39 @@ class JobProgress {
             std::max(start_.fraction, since_.fraction), since_.parts};
   }
 
-  // Adds the keys of a job that has not ended. The pace is this attempt's, since its machines may be others.
-  void describe(Json& summary, Instant now) const {
-    const Effort effort = total();
-    summary.update({{"tasks", effort.tasks}, {"progress", nullptr}, {"seconds_left", nullptr}});
-    if (effort.fraction >= 0) summary["progress"] = effort.fraction;
-    if (const std::optional<double> left = seconds_left(now)) summary["seconds_left"] = *left;
+  // With those of its groups, and of the results that are on their way to the trunk.
+  [[nodiscard]] std::uint64_t tasks_with_groups() const {
+    return start_.tasks + most_run_ - std::min(most_run_, groups_.tasks_rerun);
   }
 
-  [[nodiscard]] std::optional<double> seconds_left(Instant now) const {
-    if (latest_.fraction <= first_.fraction) return std::nullopt;
-    const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
-    const double pace = seconds(latest_.at - first_.at) / (latest_.fraction - first_.fraction);
-    // A job that has been silent for longer than it should have needed is not about to end.
-    const double silence = seconds(now - latest_.at);
-    const double left = pace * (1 - latest_.fraction) - silence;
-    return left >= 0 ? std::optional(left) : std::nullopt;
-  }
+  // Adds the keys of a job that has not ended. The pace is this attempt's, since its machines may be others.
+  void describe(Json& summary, Instant now) const;
+  [[nodiscard]] std::optional<double> seconds_left(Instant now) const;
 
  private:
   struct Reading {
     double fraction = -1;
     Instant at;
   };
+  struct Gain {
+    double fraction = 0;
+    double seconds = 0;
+  };
+
+  void note_groups(const GroupTally& groups, Instant at);
+  [[nodiscard]] std::size_t groups_at_once() const;
 
   Effort start_;
   Effort since_;
   Reading first_;
   Reading latest_;
+
+  GroupTally groups_;
+  Instant heard_at_;
+  double group_seconds_ = 0;  // summed over the groups that have run since the latest reading
+  Gain by_groups_;            // up to that reading
+  std::uint64_t most_run_ = 0;
+  std::uint64_t done_by_then_ = 0;  // groups
 };
 
 }  // namespace troth::keeper
