@@ -134,7 +134,7 @@ export class HeatMap {
       if (!alarm && value < 0) {
         pen.strokeStyle = palette.line;
         pen.strokeRect(left + 0.5, upper + 0.5, side - 1, side - 1);
-        if (cell >= 44 && isIdle(machine)) write(pen, "idle", left + side / 2, upper + side / 2, { align: "center" });
+        if (cell >= 44 && isIdle(machine)) write(pen, machine.retiring ? wayOut(machine) : "idle", left + side / 2, upper + side / 2, { align: "center" });
         continue;
       }
       pen.fillStyle = alarm ?? palette.shade(value / top);

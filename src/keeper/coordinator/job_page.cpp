@@ -25,9 +25,14 @@ std::wstring without_case(const std::string& text) {
   return letters;
 }
 
+std::string listed_state(const Job& job) {
+  const bool may_wait = job.state() == "running" && job.attempt() == nullptr;
+  return may_wait && job.summary().value("queued_again", false) ? "queued" : job.state();
+}
+
 bool mentions(const Job& job, const std::wstring& text) {
   const JobRecord& record = job.record();
-  return text.empty() || without_case(fmt::format("{}\n{}\n{}\n{}", record.submission.id, job.state(),
+  return text.empty() || without_case(fmt::format("{}\n{}\n{}\n{}", record.submission.id, listed_state(job),
                                                   fmt::join(record.submission.command, " "), record.error))
                                  .find(text) != std::wstring::npos;
 }
@@ -39,7 +44,7 @@ bool has_restarted(const Job& job) {
 
 std::pair<int, double> place_in_table(const Job* job) {
   if (job->ended()) return {2, -job->ended_at()};
-  return {job->state() == "running" ? 0 : 1, static_cast<double>(job->record().sequence)};
+  return {listed_state(*job) == "running" ? 0 : 1, static_cast<double>(job->record().sequence)};
 }
 
 std::vector<const Job*> in_table_order(const Jobs& jobs, const std::function<bool(const Job&)>& wanted) {

@@ -1,6 +1,7 @@
 #include "keeper/monitor/event_log.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -23,12 +24,23 @@ double to_milliseconds(double seconds) { return std::round(seconds * 1000) / 100
 
 }  // namespace
 
+void EventLog::Past::include(Past other) {
+  if (other.missed.size() > missed.size()) missed = std::move(other.missed);
+  for (const auto& [end, heard] : other.heard_until) heard_until[end] = std::max(heard_until[end], heard);
+  if (other.since == 0 || (since != 0 && since <= other.since)) return;
+  since = other.since;
+  events = std::move(other.events);
+  spans = std::move(other.spans);
+}
+
 void EventLog::note_entry(const std::string& key, const Json* value, double at) {
   const std::string name = key.substr(key.find('/') + 1);
   if (key.starts_with(member_prefix)) note_member(name, value, at);
   if (key == departures_key && value != nullptr) note_departures(*value, at);
   if (key.starts_with(order_prefix)) note_order(name, value, at);
   if (key.starts_with(signal_prefix) && value != nullptr) note_signal(name, *value);
+  if (key.starts_with(crew_prefix))
+    note_crew(name, value != nullptr ? value->at("leaving") : Json::object(), at);
 }
 
 // When this keeper last heard a coordinator, if it is only now hearing one again; or 0.
@@ -98,8 +110,7 @@ void EventLog::note_order(const std::string& id, const Json* value, double at) {
          "attempt",
          {id},
          1,
-         fmt::format("attempt {} began on {} machine{}{}", attempt, machines, machines == 1 ? "" : "s",
-                     value->at("restore").at("attempt") > 0 ? ", from a checkpoint" : "")});
+         fmt::format("attempt {} began on {} machine{}", attempt, machines, machines == 1 ? "" : "s")});
   } else if (const std::string reason = value->value("stopped_because", ""); !reason.empty()) {
     add({at,
          value->value("gave_way", false) ? "attempt" : "stop",
@@ -115,6 +126,23 @@ void EventLog::note_signal(const std::string& id, const Signal& signal) {
   if (job == jobs_.end() || signal.committed.attempt != signal.attempt) return;
   const bool is_new = std::exchange(job->second.committed, signal.committed) != signal.committed;
   if (is_new && has_begun()) ++unplaced_checkpoints_;
+}
+
+// Groups give up machines with no change of attempt.
+void EventLog::note_crew(const std::string& id, const Json& leaving, double at) {
+  const auto job = jobs_.find(id);
+  if (job == jobs_.end()) return;
+  const std::set<std::string> before = std::exchange(job->second.yielding, {});
+  Names names;
+  for (const auto& [name, why] : leaving.get<std::map<std::string, Leave>>()) {
+    if (why != Leave::yield) continue;
+    job->second.yielding.insert(name);
+    if (!before.contains(name)) names.push_back(name);
+  }
+  if (names.empty()) return;
+  const std::string where = names.size() > max_subjects ? fmt::format("{} machines", names.size())
+                                                        : fmt::format("{}", fmt::join(names, ", "));
+  add({at, "attempt", {id}, 1, "its groups give way on " + where});
 }
 
 void EventLog::note_coordinator(const std::string& name, std::uint64_t term, double at) {
@@ -145,8 +173,17 @@ void EventLog::drop_an_event() {
   events_.erase(routine != older_half ? routine : events_.begin());
 }
 
+// When this keeper had last heard a coordinator, shortly before `time`; or 0.
+double EventLog::heard_until(double time) const {
+  const double before = time - crowd_seconds;
+  if (!has_begun() || own_since_ > before) return 0;
+  const auto away = std::ranges::upper_bound(absences_, before, {}, &Absences::value_type::second);
+  return std::min(away != absences_.end() ? away->first : heard_at_, time);
+}
+
 EventLog::Past EventLog::before(double time, const Absences& absences) const {
   Past past;
+  for (const auto& [from, to] : absences) past.heard_until[to] = heard_until(to);
   std::ranges::copy_if(events_, std::back_inserter(past.missed), [&](const Event& event) {
     return std::ranges::any_of(
         absences, [&](const auto& away) { return event.at > away.first && event.at < away.second; });
@@ -178,6 +215,10 @@ void EventLog::fill_absences(const std::vector<Event>& missed) {
 
 void EventLog::inherit(Past past) {
   fill_absences(past.missed);
+  outages_.clear();
+  for (const auto& [to, heard] : past.heard_until) {
+    if (heard > 0 && to > heard + crowd_seconds) outages_.emplace_back(heard, to);
+  }
   if (past.since == 0 || past.since > since_) return;
   std::erase_if(past.events, [&](const Event& event) { return event.earliest() >= own_since_; });
   std::erase_if(past.spans, [&](const Span& span) { return span.to >= own_since_; });
@@ -232,11 +273,8 @@ Json EventLog::to_json() const {
   for (const auto& [name, member] : members_) {
     if (has_drained(name)) drained.push_back(name);
   }
-  return {{"since", since_},
-          {"events", events_},
-          {"absences", absences_},
-          {"drained", drained},
-          {"spans", spans}};
+  return {
+      {"since", since_}, {"events", events_}, {"outages", outages_}, {"drained", drained}, {"spans", spans}};
 }
 
 }  // namespace troth::keeper

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "control/records.hpp"
 
@@ -45,12 +46,10 @@ class EventLog {
     std::vector<Event> events;
     std::vector<Span> spans;
     std::vector<Event> missed;
+    // By the end of each of that one's absences: until when any keeper had heard a coordinator.
+    std::map<double, double> heard_until;
 
-    void include(Past other) {
-      std::vector<Event> most = other.missed.size() > missed.size() ? other.missed : missed;
-      if (other.since > 0 && (since == 0 || other.since < since)) *this = std::move(other);
-      missed = std::move(most);
-    }
+    void include(Past other);
   };
 
   // When this keeper's own notes begin.
@@ -67,21 +66,24 @@ class EventLog {
   void note_load(double task_rate, std::uint64_t memory_bytes, double at);
 
   [[nodiscard]] bool has_begun() const { return since_ > 0; }
-  // {since, events, absences, drained: [machine], spans: [[from, to, tasks a second, memory_bytes,
-  // checkpoints]]}
+  // {since, events, outages: [[from, to]], drained: [machine], spans: [[from, to, tasks a second,
+  // memory_bytes, checkpoints]]}
   [[nodiscard]] Json to_json() const;
 
  private:
   struct Job {
     std::string token;
     Checkpoint committed;
-    std::uint32_t attempt = 0;  // the last to begin, as clients count
+    std::uint32_t attempt = 0;       // the last to begin, as clients count
+    std::set<std::string> yielding;  // machines of its crew
   };
 
   void note_member(const std::string& name, const Json* value, double at);
   void note_departures(const Json& leavers, double at);
   void note_order(const std::string& id, const Json* value, double at);
   void note_signal(const std::string& id, const Signal& signal);
+  void note_crew(const std::string& id, const Json& leaving, double at);
+  [[nodiscard]] double heard_until(double time) const;
   [[nodiscard]] double away_since(double at) const;
   [[nodiscard]] bool has_drained(const std::string& name) const;
   void add(Event event);
@@ -93,6 +95,7 @@ class EventLog {
   double own_since_ = 0;
   double heard_at_ = 0;
   Absences absences_;
+  Absences outages_;  // the parts of those in which no keeper heard a coordinator
   std::uint64_t term_ = 0;
   std::map<std::string, Presence> members_;
   std::map<std::string, double> unseen_;   // for each suspect, away_since() when it became one
@@ -104,6 +107,6 @@ class EventLog {
 };
 TROTH_JSON(EventLog::Event, at, kind, subjects, count, text, unseen_since)
 TROTH_JSON(EventLog::Span, from, to, tasks, memory_bytes, checkpoints)
-TROTH_JSON(EventLog::Past, since, events, spans, missed)
+TROTH_JSON(EventLog::Past, since, events, spans, missed, heard_until)
 
 }  // namespace troth::keeper

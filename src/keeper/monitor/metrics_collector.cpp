@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <boost/algorithm/string/split.hpp>
-
 #include "base/text.hpp"
 
 namespace troth::keeper {
@@ -20,23 +18,11 @@ constexpr Duration settling_time = 5s;  // in which every keeper hears that the 
 constexpr std::size_t relayed_hot_promises = 32;
 constexpr std::size_t shown_promises = 8;
 constexpr std::size_t max_relayed_text_bytes = 400;
-constexpr int first_error_lines = 8;
-constexpr int last_error_lines = 80;
 constexpr std::size_t shown_attempts = 8;
 
 std::string clipped(const std::string& text) {
   return text.size() <= max_relayed_text_bytes ? text
                                                : std::string(clip(text, max_relayed_text_bytes)) + "...";
-}
-
-// The message comes first, and the task and its frames last, so the middle of a long error is what goes.
-std::string abridged(const std::string& error) {
-  Names lines;
-  boost::split(lines, error, [](char each) { return each == '\n'; });
-  if (lines.size() > first_error_lines + last_error_lines + 1)
-    *lines.erase(lines.begin() + first_error_lines, lines.end() - last_error_lines - 1) = "...";
-  std::transform(lines.begin() + 1, lines.end(), lines.begin() + 1, clipped);
-  return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
 Json only(const Json& object, std::initializer_list<const char*> keys) {
@@ -47,10 +33,8 @@ Json only(const Json& object, std::initializer_list<const char*> keys) {
   return kept;
 }
 
-// One that has run before is "running" in its record, even while it waits for other jobs.
-bool has_given_way(const Json& job) {
-  return job.value("state", "") == "running" && !job.value("waits_for", Names()).empty();
-}
+// One that has run before is "running" in its record, even while it waits for machines or other jobs.
+bool is_queued_again(const Json& job) { return job.value("queued_again", false); }
 
 void keep_latest_attempts(Json& history) {
   while (history.size() > shown_attempts) history.erase(0);
@@ -66,7 +50,7 @@ Json job_in_brief(const Json& job) {
   brief["arguments"] = clipped(fmt::format("{}", fmt::join(command.begin() + 1, command.end(), " ")));
   for (const char* key : {"error", "waiting", "note", "advice"}) brief[key] = clipped(job.value(key, ""));
   keep_latest_attempts(brief["history"] = job.value("history", Json::array()));
-  if (has_given_way(job)) brief["state"] = "queued";
+  if (is_queued_again(job)) brief["state"] = "queued";
   return brief;
 }
 
@@ -89,7 +73,7 @@ void MetricsCollector::on_board(const Names& changed_keys) {
   if (std::exchange(has_board_, true)) note_coordinator(at);
   for (const std::string& key : changed_keys) {
     event_log_.note_entry(key, tree_.find(key), at);
-    if (key.starts_with(member_prefix)) members_changed_at_ = now();
+    if (key.starts_with(member_prefix)) stirred_at_ = now();
   }
 }
 
@@ -102,8 +86,10 @@ void MetricsCollector::tick() {
 }
 
 void MetricsCollector::note_coordinator(double at) {
-  if (tree_.hears_coordinator())
-    event_log_.note_coordinator(tree_.pulse().path.front(), tree_.version().term, at);
+  if (!tree_.hears_coordinator()) return;
+  event_log_.note_coordinator(tree_.pulse().path.front(), tree_.version().term, at);
+  // Only the others know whether this keeper alone was away.
+  if (!event_log_.absences().empty() && event_log_.absences().back().second == at) stirred_at_ = now();
 }
 
 void MetricsCollector::look(std::function<void(Json)> then) {
@@ -111,7 +97,7 @@ void MetricsCollector::look(std::function<void(Json)> then) {
   lookers_.push_back(std::move(then));
   if (lookers_.size() > 1) return;
   if (std::exchange(asked_in_term_, tree_.version().term) != tree_.version().term ||
-      (asked_at_ < members_changed_at_ + settling_time && now() > asked_at_ + settling_time)) {
+      (asked_at_ < stirred_at_ + settling_time && now() > asked_at_ + settling_time)) {
     asked_at_ = now();
     elders_.ask(Json::array({event_log_.since(), event_log_.absences()}), 4 * survey_patience, {},
                 [this](EventLog::Past past) { event_log_.inherit(std::move(past)); });
@@ -142,7 +128,7 @@ Json overview_of(const Json& status, Json sight) {
     for (Json& job : (overview["page"] = status["page"])["jobs"]) {
       const std::string error = job.at("error");
       job = job_in_brief(job);
-      job["error"] = abridged(error);
+      job["error"] = error;
       job.erase("history");
     }
     for (Json& job : overview["page"]["restarted"]) keep_latest_attempts(job["history"]);
@@ -154,7 +140,7 @@ Json overview_of(const Json& status, Json sight) {
   // Without a coordinator, only the jobs that were running are known.
   auto counts =
       status.value("job_counts", std::map<std::string, std::int64_t>{{"running", overview["jobs"].size()}});
-  if (const auto waiting = std::ranges::count_if(status.at("jobs"), has_given_way); waiting > 0) {
+  if (const auto waiting = std::ranges::count_if(status.at("jobs"), is_queued_again); waiting > 0) {
     counts["running"] -= waiting;
     counts["queued"] += waiting;
   }

@@ -32,7 +32,7 @@ class MetricsCollector {
   TreeQuery<EventLog::Past> elders_;
   std::uint64_t asked_in_term_ = 0;
   Instant asked_at_;
-  Instant members_changed_at_;
+  Instant stirred_at_;  // when the members last changed, or this keeper came back
   bool has_board_ = false;
   EventLog event_log_;
   std::vector<std::function<void(Json)>> lookers_;

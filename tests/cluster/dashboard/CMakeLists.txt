@@ -7,6 +7,6 @@ set_target_properties(audience PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 foreach(suite access jobs page prometheus states)
   troth_cluster_test(dashboard_${suite}_test -m unittest -v test_${suite})
 endforeach()
-foreach(suite Loss Table)
+foreach(suite Group Loss Outage Table Wording)
   troth_cluster_test(dashboard_truth_${suite} -m unittest -v test_truth.${suite}Test)
 endforeach()

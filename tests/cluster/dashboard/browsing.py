@@ -8,6 +8,8 @@ from browser import INSTALLED, Browser
 from harness import eventually
 from watching import WatchingTest
 
+IDS = "return [...document.querySelectorAll('#jobs td.name')].map((cell) => cell.innerText.trim())"
+
 
 @unittest.skipUnless(INSTALLED, "needs chromium and chromium-driver")
 class BrowsingTest(WatchingTest):

@@ -82,6 +82,28 @@ TEST(EventLog, ALossKeepsItsTimeThroughElectionsAndManyJobs) {
   }
 }
 
+// It hears a coordinator each second up to 100, except between `from` and `to`.
+EventLog away_between(int from, int to) {
+  EventLog event_log;
+  for (int at = 1; at <= 100; at = at == from ? to : at + 1) event_log.note_coordinator("m0", 1, at);
+  return event_log;
+}
+
+TEST(EventLog, AnOutageIsATimeInWhichNoKeeperHeardACoordinator) {
+  const auto outages_beside = [](const EventLog& other) {
+    EventLog own = away_between(10, 50);
+    EventLog::Past past = own.before(own.since(), own.absences());
+    past.include(Json(other.before(own.since(), own.absences())));
+    own.inherit(past);
+    return own.to_json()["outages"].get<EventLog::Absences>();
+  };
+  EXPECT_EQ(outages_beside(away_between(11, 51)), (EventLog::Absences{{11, 50}}));
+  EXPECT_EQ(outages_beside(away_between(40, 49)), (EventLog::Absences{{40, 50}}));
+  EXPECT_EQ(outages_beside(away_between(10, 200)), (EventLog::Absences{{10, 50}}));
+  EXPECT_EQ(outages_beside(EventLog()), (EventLog::Absences{{10, 50}}));
+  EXPECT_EQ(outages_beside(away_between(70, 80)), EventLog::Absences());
+}
+
 TEST(EventLog, ADayFitsWithNothingLostAndTheLastMinuteInDetail) {
   EventLog event_log;
   event_log.note_coordinator("m0", 1, 1);

@@ -3,11 +3,9 @@
 import re
 import time
 
-from browsing import BrowsingTest
+from browsing import IDS, BrowsingTest
 from harness import eventually
 from watching import AUDIENCE, JOB
-
-IDS = "return [...document.querySelectorAll('#jobs td.name')].map((cell) => cell.innerText.trim())"
 
 # Whatever in the table is cut short by its box, or lies beyond the screen's side.
 HIDDEN = """

@@ -77,7 +77,7 @@ class PageTest(BrowsingTest):
         self.kill_machines(coordinator)
         # The first attempt began under the last coordinator.
         self.await_text("#events", "attempt 1 began on 4", f"{coordinator} went down", "became the coordinator")
-        self.await_text("#events", "began on 3 machines, from a checkpoint")
+        self.await_text("#events", "began on 3 machines", "tasks kept")
         self.await_text("#machines", "3 of 4")
         self.await_text("#coordinator", self.status()["coordinator"])
         self.await_text("#hot tbody tr", LABELS[0])

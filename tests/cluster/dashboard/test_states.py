@@ -8,6 +8,16 @@ from harness import BIN, eventually
 
 PROGRAMS = BIN.parent / "tests"
 
+# What the heat map writes for one machine that runs no job.
+CELL_WORDS = """
+return import("./heat_map.js").then(({ HeatMap, measures }) => {
+  const canvas = document.body.appendChild(document.createElement("canvas")), words = [];
+  canvas.getContext("2d").fillText = (text) => words.push(text);
+  new HeatMap(canvas).draw([{ name: "m", state: "up", nodes: 1, jobs: [], ...arguments[0] }], measures.Busy);
+  return words;
+});
+"""
+
 
 class StatesTest(BrowsingTest):
     def test_a_job_that_gave_way_and_one_that_is_held(self) -> None:
@@ -29,6 +39,11 @@ class StatesTest(BrowsingTest):
         name = "m2" if self.status()["coordinator"] == "m3" else "m3"
         os.kill(self.machine(name)["keeper_pid"], signal.SIGTERM)
         self.await_text("#machines-detail", f"{name} draining")
+
+    def test_the_cell_of_a_machine_that_is_leaving_is_not_idle(self) -> None:
+        self.watch(1)
+        self.assertEqual(self.browser.run(CELL_WORDS, {"retiring": False, "draining": None}), ["idle", "m"])
+        self.assertEqual(self.browser.run(CELL_WORDS, {"retiring": True, "draining": "copying"}), ["draining", "m"])
 
     def test_groups_and_their_values_on_the_disk(self) -> None:
         self.watch(4, "--memory", "32M")

@@ -28,6 +28,7 @@ std::map<std::string, long> settings{
     {"busy_gate", 0},    // whether a task that no checkpoint can pass is at a gate all along
     {"gate_beside", 0},  // whether the trunk takes the first group's result through a gate
     {"wide_rounds", 0},  // rounds of 24 steps after the groups
+    {"tells", 0},        // whether each group reports its progress
 };
 
 void note(const std::string& name) {
@@ -41,6 +42,10 @@ long step(const std::string& name, long count) {
 }
 
 future<long> chain(const std::string& name, long count, long left) {
+  if (settings.at("tells") != 0 && name.starts_with("group")) {
+    troth::progress(1 - static_cast<double>(left) / static_cast<double>(settings.at("steps")),
+                    troth::part(std::stol(name.substr(5)), settings.at("groups")));
+  }
   return left == 0 ? troth::ready(count) : spawn<chain>(name, step(name, count), left - 1);
 }
 
