@@ -1,5 +1,6 @@
 #include "sim_keeper/board.hpp"
 
+#include "keeper/rules/silence_record.hpp"
 #include "sim_keeper/monitor.hpp"
 #include "sim_keeper/network.hpp"
 
@@ -52,8 +53,12 @@ void Board::resign() {
 void Board::publish(const std::string& key, Json value) {
   const Json* const old = find(key);
   if (old == nullptr ? value.is_null() : *old == value) return;
-  if (key.starts_with(member_prefix))
-    monitor_.on_presence(key.substr(member_prefix.size()), value.is_null() || value.at("state") == "down");
+  if (key.starts_with(member_prefix)) {
+    const std::string name = key.substr(member_prefix.size());
+    const bool is_written_off = find(board_key(written_off_prefix, name)) != nullptr;
+    if (is_written_off && value.at("state") == "suspect") monitor_.count("suspects that were written off");
+    monitor_.on_presence(name, value.is_null() || value.at("state") == "down" || is_written_off);
+  }
   if (value.is_null()) {
     published_.erase(key);
   } else {
@@ -115,7 +120,13 @@ void Board::send_up(std::optional<Report> report, Tallies tallies) {
 void Board::tick() {
   for (auto next = children_.begin(); next != children_.end();) {
     const auto [name, link] = *next++;
+    const unsigned quiet_before = link->at_root.silence.quiet_ticks();
     const std::optional<Loss> loss = link->watch(true);
+    // It glances only at its ticks, and one quiet tick is usual.
+    if (const unsigned quiet = link->at_root.silence.quiet_ticks(); (quiet > 1) != (quiet_before > 1)) {
+      const auto glances = std::max(quiet, quiet_before) * tick_period / silence_rules.glance;
+      root_->on_lapse(name, {static_cast<unsigned>(glances), quiet == 1});
+    }
     if (link->at_root.silence.has_become_late()) root_->on_late(name);
     if (!loss) continue;
     link->at_root.is_open = false;

@@ -180,6 +180,7 @@ Coordinator::Coordinator(const Host& machine, TreeRoot& tree, catalog::Access& c
             {.on_report = [this](const Report& report) { roster_.on_report(report); },
              .on_gone = [this](const std::string& name, Absence absence) { roster_.on_gone(name, absence); },
              .on_late = [this](const std::string& name) { roster_.on_late(name); },
+             .on_lapse = [this](const std::string& name, Lapse lapse) { roster_.on_lapse(name, lapse); },
              .on_tallies = leadership_.wake});
 }
 
@@ -785,6 +786,7 @@ Json Coordinator::status(const Json& request) const {
               {"jobs", Json::array()},
               {"coordinator", leadership_.machine.self.name},
               {"term", leadership_.stamp.term},
+              {"silences", roster_.describe_silences()},
               {"problem", catalog_problem()}};
   if (leadership_.is_ailing()) status["try_others"] = true;
   if (request.value("jobs", true)) list_jobs(request, status);

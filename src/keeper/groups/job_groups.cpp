@@ -1,6 +1,7 @@
 #include "keeper/groups/job_groups.hpp"
 
 #include "keeper/machine/ask_coordinator.hpp"
+#include "keeper/rules/silence_record.hpp"
 
 namespace troth::keeper {
 
@@ -30,7 +31,8 @@ std::optional<Crew> JobGroups::crew(const Order& order) const {
 Attempt::Addresses JobGroups::addresses() const {
   return [&tree = tree_](const std::string& name) {
     const Presence presence = tree.presence_of(name);
-    return presence.state == "down" ? "" : presence.address;
+    const bool is_written_off = tree.find(board_key(written_off_prefix, name)) != nullptr;
+    return presence.state == "down" || is_written_off ? "" : presence.address;
   };
 }
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "keeper/rules/silence_record.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -15,6 +17,7 @@ constexpr std::chrono::milliseconds relay_batch_time{10};
 constexpr std::chrono::milliseconds waiting_room_period{50};
 constexpr std::size_t jobs_for_each_further_tick = 200;  // between two briefings of the deputies
 constexpr unsigned notable_gap_ticks = 4;
+constexpr unsigned pause_glances = silence_rules.least_pause / silence_rules.glance;
 
 void stream_to(Loop& loop, Connection& connection, const std::function<void(const Json&)>& hear) {
   try {
@@ -40,7 +43,8 @@ Tree::Tree(Machine& machine, std::function<void(const Names&)> on_board)
       on_board_(std::move(on_board)),
       upward_(machine.loop, [this] { send_up(); }),
       downward_(machine.loop, [this] { send_down(); }),
-      newscaster_(machine.loop, [this] { send_news(false); }) {}
+      newscaster_(machine.loop, [this] { send_news(false); }),
+      glancer_(machine.loop, [this] { glance(); }) {}
 
 void Tree::serve_child(const std::shared_ptr<Connection>& connection, const Json& request) {
   const auto child =
@@ -79,8 +83,10 @@ Json Tree::admit(const LinkPointer& child, const Json& request) {
     // The caller may be here because one of these has just fallen silent.
     const auto next = [&] { return children_[next_relay_++ % children_.size()]; };
     LinkPointer relay = next();
-    for (std::size_t left = children_.size(); left > 0 && relay->silence.quiet_ticks() >= fresh_ticks; --left)
-      relay = next();
+    const auto is_quiet = [&] {
+      return relay->silence.quiet_ticks() >= fresh_ticks || relay->quiet_glances >= pause_glances;
+    };
+    for (std::size_t left = children_.size(); left > 0 && is_quiet(); --left) relay = next();
     answer["relay"] = relay->address;
     return answer;
   }
@@ -98,6 +104,8 @@ void Tree::hear_child(const LinkPointer& child, const Json& message) {
         fmt::format("the keeper at {} was quiet for {} ms", child->address, (gap * tick_period).count()));
   child->silence.heard();
   child->heard_at = now();
+  if (const unsigned glances = std::exchange(child->quiet_glances, 0); glances >= pause_glances)
+    note_lapse(child->name, {glances, true});
   if (message.contains("aside")) return hear_aside(message, child->name);
   child->loss = message.contains("leaving") ? Loss::indirect : Loss::closed;
   if (message.contains("leaving")) return drop_child(child);
@@ -115,7 +123,32 @@ void Tree::hear_child(const LinkPointer& child, const Json& message) {
     unsent_late_.push_back(machine);
     upward_.request();
   }
+  if (const auto lapses = message.find("lapses"); lapses != message.end()) {
+    for (const auto& [machine, lapse] : lapses->items()) note_lapse(machine, lapse);
+  }
   if (message.at("urgent")) set_tallies(own_tallies_, true);
+}
+
+// Heartbeats are no quicker for this. It only times them more finely than the tick can.
+void Tree::glance() {
+  if (pulse_.attempts == 0 || children_.empty()) return;
+  for (const LinkPointer& child : children_) {
+    if (++child->quiet_glances == pause_glances) note_lapse(child->name, {pause_glances, false});
+  }
+  glancer_.request(silence_rules.glance);
+}
+
+void Tree::note_lapse(const std::string& machine, Lapse lapse) {
+  unsent_lapses_[machine] = lapse;
+  request_up();
+}
+
+// A job that does without a relay must not wait for those below it, and to move costs them only a handshake.
+// The coordinator's children never hurry, since their search may end in an election.
+bool Tree::has_overdue_relay() const {
+  const Json* const limit = find(silence_limit_key);
+  return limit != nullptr && is_remote() && pulse_.attempts > 0 &&
+         parent_->silence.quiet_ticks() * tick_period > std::chrono::milliseconds(limit->get<int>());
 }
 
 void Tree::drop_child(const LinkPointer& child) {
@@ -180,9 +213,11 @@ void Tree::send_up() {
   const std::set<std::string> reported = std::exchange(unsent_reports_, {});
   const std::map<std::string, Absence> gone = std::exchange(unsent_losses_, {});
   const Names late = std::exchange(unsent_late_, {});
+  const std::map<std::string, Lapse> lapses = std::exchange(unsent_lapses_, {});
   const Names arrived = std::exchange(unsent_arrivals_, {});
   const bool urgent = std::exchange(urgent_, false);
   if (root_) {
+    for (const auto& [machine, lapse] : lapses) root_->on_lapse(machine, lapse);
     for (const std::string& machine : reported) {
       const Report& report = entries_.at(machine).report;
       for (const std::string& job : report.stakes) {
@@ -202,6 +237,7 @@ void Tree::send_up() {
     Json message{{"reports", reports}, {"gone", gone}, {"tallies", changed_tallies()}, {"urgent", urgent}};
     if (!arrived.empty()) message["arrived"] = arrived;
     if (!late.empty()) message["late"] = late;
+    if (!lapses.empty()) message["lapses"] = lapses;
     parent_->connection->post(encode_frame(message));
   }
 }
@@ -504,13 +540,15 @@ void Tree::tick() {
     drop_child(child);
   }
   cut_off_ticks_ = rooted() ? 0 : cut_off_ticks_ + 1;
-  if (parent_ && parent_->silence.tick(spare_ticks(allowance()))) parent_->loss = Loss::silent;
+  if (parent_ && (parent_->silence.tick(spare_ticks(allowance())) || has_overdue_relay()))
+    parent_->loss = Loss::silent;
   const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
   send_news(++ticks_ % (1 + pulse_.attempts / jobs_for_each_further_tick) == 0);
   if (root_ && sent_version_ != version_) send_down();
   send_up();
   send_pulse();
+  glancer_.request(silence_rules.glance);
 }
 
 Tally Tree::last_total(const std::string& token) const {

@@ -97,6 +97,7 @@ class Tree final : public TreeRoot {
     Loss loss = Loss::closed;
     Tallies tallies;
     Instant heard_at = now();
+    unsigned quiet_glances = 0;
   };
   using LinkPointer = std::shared_ptr<Link>;
   struct Entry {
@@ -108,6 +109,9 @@ class Tree final : public TreeRoot {
   [[nodiscard]] Json admit(const LinkPointer& child, const Json& request);
   void hear_child(const LinkPointer& child, const Json& message);
   void drop_child(const LinkPointer& child);
+  void glance();
+  void note_lapse(const std::string& machine, Lapse lapse);
+  [[nodiscard]] bool has_overdue_relay() const;
   void hear_parent(const Json& message);
   // `message` has the "aside", and may say which machine it is "for". `child` is "" for the parent.
   void hear_aside(const Json& message, const std::string& child) const;
@@ -153,6 +157,7 @@ class Tree final : public TreeRoot {
   std::set<std::string> unsent_reports_;
   std::map<std::string, Absence> unsent_losses_;
   Names unsent_late_;
+  std::map<std::string, Lapse> unsent_lapses_;
   Names unsent_arrivals_;
   Tallies own_tallies_;
   Tallies sent_tallies_;
@@ -160,6 +165,7 @@ class Tree final : public TreeRoot {
   Deferred upward_;
   Deferred downward_;
   Deferred newscaster_;
+  Deferred glancer_;
 };
 TROTH_JSON(Tree::Pulse, path, age, ailing, attempts, task_rate, memory_bytes)
 

@@ -20,6 +20,13 @@ struct Absence {
 };
 TROTH_JSON(Absence, loss, quiet_seconds)
 
+// A short silence of a link while jobs run. It is told when it becomes a pause, and again when it is over.
+struct Lapse {
+  unsigned glances = 0;  // see SilenceRules
+  bool is_over = false;
+};
+TROTH_JSON(Lapse, glances, is_over)
+
 class TreeRoot {
  public:
   static constexpr std::size_t fan_out = 32;
@@ -29,6 +36,7 @@ class TreeRoot {
     std::function<void(const Report&)> on_report;
     std::function<void(const std::string& machine, Absence)> on_gone;
     std::function<void(const std::string& machine)> on_late;  // it may soon be gone
+    std::function<void(const std::string& machine, Lapse)> on_lapse;
     Action on_tallies;
   };
 

@@ -208,7 +208,7 @@ bool Job::awaits_earlier_nodes() {
   }
   std::erase_if(earlier_, [this](const std::string& name) {
     const Roster::Entry* const entry = leadership_.roster.find(name);
-    if (entry == nullptr || entry->state == "down") return true;
+    if (entry == nullptr || entry->is_given_up()) return true;
     const auto share = entry->report.shares.find(record_.submission.id);
     if (share == entry->report.shares.end()) return entry->state == "up";
     if (!current_->order().is_trunk && !share->second.group_pids.empty()) return false;

@@ -44,7 +44,7 @@ JobCrew::Look Job::crew_look() const {
   return [this, &roster, is_hopeless,
           moves = std::optional<bool>()](const std::string& name) mutable -> JobCrew::Condition {
     const Roster::Entry* const entry = roster.find(name);
-    if (entry == nullptr || entry->state == "down") return {};
+    if (entry == nullptr || entry->is_given_up()) return {};
     JobCrew::Condition condition{entry->report.member.boot, leave_of_all(),
                                  has_group(*entry, record_.submission.id)};
     if (entry->has_notice()) {
@@ -93,7 +93,7 @@ void Job::watch_trunk() {
 Names Job::machines_with_groups() const {
   Names machines;
   for (const auto& [name, entry] : leadership_.roster.entries()) {
-    if (entry.state != "down" && has_group(entry, record_.submission.id)) machines.push_back(name);
+    if (!entry.is_given_up() && has_group(entry, record_.submission.id)) machines.push_back(name);
   }
   return machines;
 }
@@ -115,7 +115,7 @@ void Job::review_crew() {
     if (leave && !current_ && !crew_.exists() && allows_groups()) find_stray_groups();
     for (const std::string& name : current_ ? crew_.machines() : Names()) {
       if (const Roster::Entry* const entry = roster.find(name);
-          entry != nullptr && entry->state == "down" && has_group(*entry, record_.submission.id))
+          entry != nullptr && entry->is_given_up() && has_group(*entry, record_.submission.id))
         current_->note_silent_crew(entry->heard_before_that);
     }
     if (crew_.review(crew_look(), now())) note_unsaved_groups();

@@ -9,7 +9,7 @@ namespace troth::keeper {
 const Roster::Entry* Run::entry_of(std::size_t position) const {
   const Roster::Entry* entry = roster_.find(order_.machines[position]);
   const bool present =
-      entry != nullptr && entry->state != "down" && entry->report.member.boot == order_.boots[position];
+      entry != nullptr && !entry->is_given_up() && entry->report.member.boot == order_.boots[position];
   return present ? entry : nullptr;
 }
 

@@ -65,13 +65,16 @@ std::string JobQueue::suspect_awaited_by(const Job& job, const Bid& bid) {
   if (!roster_.suspects().empty()) {
     Names own = bid.machines;
     own.insert(own.end(), record.checkpointed_on.begin(), record.checkpointed_on.end());
+    Names holders;
     if (std::ranges::none_of(record.copies, [this](const Copy& copy) { return roster_.is_up(copy.machine); }))
-      std::ranges::transform(record.copies, std::back_inserter(own), &Copy::machine);
+      std::ranges::transform(record.copies, std::back_inserter(holders), &Copy::machine);
     // Until most have reported to a new coordinator, those that have are no fair choice.
     const std::size_t enough = std::max<std::size_t>(record.submission.machines, roster_.suspects().size());
     const bool wants_any = record.submission.machines == 0 || roster_.up(false).size() <= enough;
     for (const auto& [name, since] : roster_.suspects()) {
-      if (since < began + one_outage && (wants_any || std::ranges::count(own, name) > 0)) return name;
+      const bool is_wanted =
+          (wants_any || std::ranges::count(own, name) > 0) && !roster_.find(name)->written_off;
+      if (since < began + one_outage && (is_wanted || std::ranges::count(holders, name) > 0)) return name;
     }
   }
   awaiting_suspects_.erase(record.sequence);

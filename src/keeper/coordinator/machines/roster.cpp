@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
@@ -29,6 +31,8 @@ Presence presence(const Roster::Entry& entry) {
   return {entry.report.member.address, entry.report.member.boot, entry.state,
           entry.report.member.failure_domain};
 }
+
+bool works(const Share& share) { return !share.domains.empty() || !share.group_pids.empty(); }
 
 }  // namespace
 
@@ -90,7 +94,8 @@ void Roster::on_report(const Report& report) {
     entry.bench.strike(now(), 0s);
     entry.heard_at = unix_seconds();
   }
-  if (restarted && entry.state != "down" && !before.member.boot.empty()) entry.give_up();
+  if (restarted && !entry.is_given_up() && !before.member.boot.empty()) entry.give_up();
+  if (restarted) record_outcome(name, true);
   if (restarted) entry.takes_no_calls = false;
   if (name == deposed_) {
     // It may have been deposed for that very fault, if it missed this coordinator's first call too.
@@ -114,12 +119,15 @@ void Roster::on_report(const Report& report) {
   } else if (restarted || entry.state != "up") {
     set_state(name, "up");
   }
+  const bool is_working =
+      entry.state == "up" && std::ranges::any_of(std::views::values(report.shares), works);
+  is_working ? (void)working_.insert(name) : (void)working_.erase(name);
   entry.has_notice() ? (void)noticed_.insert(name) : (void)noticed_.erase(name);
   on_change_();
 }
 
 void Roster::on_gone(const std::string& name, Absence absence) {
-  if (!is_up(name)) return;
+  if (!is_up(name) && (find(name) == nullptr || !find(name)->written_off)) return;
   const Loss loss = absence.loss;
   entries_[name].heard_at = unix_seconds() - absence.quiet_seconds;
   set_state(name, "suspect");
@@ -130,6 +138,7 @@ void Roster::on_gone(const std::string& name, Absence absence) {
     examine(name);
   entries_[name].deadline = now() + rejoin_patience + 4 * allowance();
   entries_[name].loss = loss;
+  if (loss == Loss::silent) entries_[name].silence = to_duration(absence.quiet_seconds);
   // It may have been heard since a call began that is still under way.
   if (const auto call = entries_[name].call;
       call && call->began &&
@@ -142,6 +151,77 @@ void Roster::on_gone(const std::string& name, Absence absence) {
 
 void Roster::on_late(const std::string& name) {
   if (is_up(name) && probes_ < max_probes) probe(name, 0ms, 2s + 3 * allowance());
+}
+
+void Roster::on_lapse(const std::string& name, Lapse lapse) {
+  if (find(name) == nullptr) return;
+  Entry& entry = entries_.at(name);
+  const Duration length = lapse.glances * silence_rules.glance;
+  if (lapse.is_over) {
+    if (entry.call) entry.call->found_life = true;
+    silences_.note_pause(name, length);  // of an idle machine too: it may be a relay, or work next
+  } else if (may_write_off(entry) && !entry.call) {
+    probe(name, 0ms, 2s + 3 * allowance());
+    await_life(name, entry.call, length);
+  }
+}
+
+bool Roster::may_write_off(const Entry& entry) const {
+  // A false alarm would cost such a job all of its work.
+  const auto has_no_checkpoints = [this](const auto& each) {
+    const Json* const order = tree_.find(board_key(order_prefix, each.first));
+    return order != nullptr && !order->at("submission").value("checkpoints", true);
+  };
+  return entry.state == "up" && working_.contains(entry.report.member.name) && silences_.limit() &&
+         probes_ <= silences_.most_at_once(working_.size()) &&
+         std::ranges::none_of(entry.report.shares, has_no_checkpoints);
+}
+
+void Roster::await_life(const std::string& name, const std::shared_ptr<Call>& call, Duration length) {
+  if (find(name) == nullptr || find(name)->call != call || call->found_life || !silences_.limit()) return;
+  if (length < *silences_.limit()) {
+    return machine_.loop.after(silence_rules.glance, lifetime_.bind([=, this] {
+      await_life(name, call, length + silence_rules.glance);
+    }));
+  }
+  Entry& entry = entries_.at(name);
+  if (!may_write_off(entry)) return;
+  const std::chrono::duration<double> seconds = length;
+  log_line(fmt::format("jobs do without {}, which has been silent for {:.2f} s", name, seconds.count()));
+  ++write_offs_;
+  entry.written_off = true;
+  entry.silence = length;
+  entry.heard_at = unix_seconds() - seconds.count();
+  entry.deadline = now() + rejoin_patience + 4 * allowance();
+  entry.give_up();
+  tree_.publish(board_key(written_off_prefix, name), true);
+  set_state(name, "suspect");
+}
+
+void Roster::record_outcome(const std::string& name, bool is_lost) {
+  Entry& entry = entries_.at(name);
+  const Duration silence = std::exchange(entry.silence, {});
+  if (std::exchange(entry.written_off, false)) {
+    tree_.publish(board_key(written_off_prefix, name), nullptr);
+    if (!is_lost) ++false_alarms_;
+  }
+  if (!working_.contains(name)) return;
+  if (is_lost) {
+    working_.erase(name);
+    silences_.note_loss(silence > 0s);
+  } else if (silence > 0s) {
+    silences_.note_pause(name, silence);
+  }
+}
+
+bool Roster::is_only_written_off(const std::string& name) const {
+  return find(name)->written_off && tree_.reaches(name);
+}
+
+Json Roster::describe_silences() const {
+  Json summary = silences_.summary();
+  summary.update({{"quick_give_ups", write_offs_}, {"false_alarms", false_alarms_}});
+  return summary;
 }
 
 void Roster::probe(const std::string& name, Duration delay, Timeout timeout) {
@@ -167,7 +247,7 @@ void Roster::dial(const std::string& name, const std::shared_ptr<Call>& call, Ti
     if (!still_matters()) return;
     Entry& entry = entries_[name];
     entry.call.reset();
-    if (entry.state != "suspect") return;
+    if (entry.state != "suspect" || is_only_written_off(name)) return;
     if (!answered) return set_state(name, "down");
     // Its way back may lead past relays that have gone too, and each of those costs it a timeout.
     if (entries_.size() > TreeRoot::fan_out)
@@ -180,7 +260,7 @@ void Roster::dial(const std::string& name, const std::shared_ptr<Call>& call, Ti
 void Roster::give_up_if_silent(const std::string& name) {
   const Entry& entry = entries_.at(name);
   const Call call = entry.call ? *entry.call : Call();
-  if (!call.began || call.found_life || call.runs_its_course) return;
+  if (!call.began || call.found_life || call.runs_its_course || is_only_written_off(name)) return;
   const std::uint64_t least =
       entry.loss == Loss::silent ? silent_call_ticks : other_call_ticks + probes_ / handshakes_a_tick;
   if (ticks_ - *call.began >= std::max(least + spare_ticks(allowance()), sluggishness_.patience(ticks_)))
@@ -255,7 +335,8 @@ void Roster::set_state(const std::string& name, const std::string& state) {
   Entry& entry = entries_[name];
   if (state == "down" && !entry.report.member.boot.empty() && entry.report.notice_seconds == 0)
     entry.bench.strike(now(), 0s);
-  if (state == "down" && entry.state != state) entry.give_up();
+  if (state == "down" && !entry.is_given_up()) entry.give_up();
+  if (state != "suspect") record_outcome(name, state == "down");
   if (entry.state != state && (entry.has_had_state || state != "up"))
     log_line(fmt::format("{} is {}", name, state));
   entry.down_since = state == "down" ? std::min(entry.down_since, now()) : Instant::max();
@@ -283,6 +364,9 @@ void Roster::tick() {
     on_change_();
   }
   ++ticks_;
+  silences_.watch(tick_period, working_.size());
+  const std::optional<Duration> limit = silences_.limit();
+  tree_.publish(silence_limit_key, limit ? Json(*limit / 1ms) : Json());
   for (const auto& [name, since] : std::map(suspects_)) {
     // Among hundreds of suspects, its turn to be called may not have come.
     if (find(name)->call) {
@@ -361,6 +445,7 @@ void Roster::forget(const std::string& name) {
   std::erase_if(dropped_, [&](const auto& each) { return each.first == name; });
   retiring_.erase(name);
   if (departure_.name == name) departure_ = {};
+  if (entries_.contains(name)) record_outcome(name, true);
   entries_.erase(name);
   suspects_.erase(name);
   std::erase(forgotten_, name);

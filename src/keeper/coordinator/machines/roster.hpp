@@ -4,6 +4,9 @@
 // directly, as a second observer, as soon as its heartbeat is late. A suspect is down if that call shows no
 // life either, or if it does not rejoin the tree soon.
 // One that reports is down all the same while its disk has a fault, it takes no calls, or it keeps stalling.
+//
+// Where the SilenceRecord allows it, a silent machine that runs a job is *written off* sooner. To jobs it is
+// then as if down. To all else it is still a suspect, so if it returns it has cost only their restart.
 #pragma once
 
 #include "control/policy.hpp"
@@ -11,6 +14,7 @@
 #include "keeper/membership/ledger.hpp"
 #include "keeper/membership/tree_root.hpp"
 #include "keeper/rules/placement.hpp"
+#include "keeper/rules/silence_record.hpp"
 
 namespace troth::keeper {
 
@@ -31,6 +35,8 @@ class Roster {
     Loss loss = Loss::closed;    // of a suspect
     std::shared_ptr<Call> call;  // that is due or under way
     bool saved = false;          // in the catalog
+    bool written_off = false;    // of a suspect
+    Duration silence{};          // of a suspect, as far as is known, unless its link has only closed
     // Of the last time that it was lost, by the Unix clock.
     double heard_at = 0;
     double given_up_at = 0;
@@ -41,6 +47,7 @@ class Roster {
     bool takes_no_calls = false;  // by the last examination
     bool stalls_alone = false;    // it is stalling, and most machines are not
 
+    [[nodiscard]] bool is_given_up() const { return state == "down" || written_off; }
     void give_up() {
       given_up_at = unix_seconds();
       given_up = now();
@@ -61,6 +68,7 @@ class Roster {
   void on_report(const Report& report);
   void on_gone(const std::string& name, Absence absence);
   void on_late(const std::string& name);
+  void on_lapse(const std::string& name, Lapse lapse);
   void tick();
   void sit_out(const std::string& name, Duration least);
   // Tests the link to a machine that others have failed to reach or wait for, and goes on until it passes.
@@ -119,6 +127,8 @@ class Roster {
   // With the time at which each became one.
   [[nodiscard]] const std::map<std::string, Instant>& suspects() const { return suspects_; }
   [[nodiscard]] Json board() const;
+  [[nodiscard]] const SilenceRecord& silences() const { return silences_; }
+  [[nodiscard]] Json describe_silences() const;
   // Grows when a machine comes, goes, or loses a file.
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
@@ -127,6 +137,13 @@ class Roster {
   void probe(const std::string& name, Duration delay, Timeout timeout);
   void dial(const std::string& name, const std::shared_ptr<Call>& call, Timeout timeout);
   void give_up_if_silent(const std::string& name);
+  [[nodiscard]] bool may_write_off(const Entry& entry) const;
+  // Glances at a machine that has been silent for `length`, until that call shows life or it is written off.
+  void await_life(const std::string& name, const std::shared_ptr<Call>& call, Duration length);
+  // Enters in the record that a machine is lost, or else that it is up after all.
+  void record_outcome(const std::string& name, bool is_lost);
+  // Its link has not yet used up its patience, so nothing but a fault that it reports may take it down.
+  [[nodiscard]] bool is_only_written_off(const std::string& name) const;
   void set_state(const std::string& name, const std::string& state);
   void conclude_examination(const std::string& name, bool answered);
   [[nodiscard]] std::string address_besides(const std::string& name);
@@ -141,6 +158,10 @@ class Roster {
   Entries entries_;
   std::map<std::string, Instant> suspects_;
   Sluggishness sluggishness_;
+  SilenceRecord silences_;
+  std::set<std::string> working_;  // that run a job, and are not down
+  std::size_t write_offs_ = 0;
+  std::size_t false_alarms_ = 0;
   std::uint64_t ticks_ = 0;
   std::set<std::string> founders_;
   NamedAddresses dropped_;  // the latest, oldest first
