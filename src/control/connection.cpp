@@ -181,6 +181,7 @@ class Connection::Socket {
   int descriptor() { return tls_.next_layer().native_handle(); }
 
   void write(std::string_view bytes) {
+    if (bytes.size() > 2 * record_bytes && !streaming_) return write_together(bytes);
     while (!bytes.empty()) {
       bytes.remove_prefix(await([&](const Done& done) { tls_.async_write_some(asio::buffer(bytes), done); }));
     }
@@ -207,7 +208,14 @@ class Connection::Socket {
     const std::size_t early = asio::buffer_copy(into, asio::buffer(peeked_));
     peeked_.erase(0, early);
     into += early;
-    while (into.size() > 0) into += await([&](const Done& done) { tls_.async_read_some(into, done); });
+    const bool is_long = into.size() > record_bytes;
+    while (into.size() > 0) {
+      // What has come already needs no handler, timer or epoll.
+      error_code error = asio::error::would_block;
+      if (is_long && !context_->closed && !gave_up_) into += tls_.read_some(into, error);
+      if (error && error != asio::error::would_block) fail(error);
+      if (error) into += await([&](const Done& done) { tls_.async_read_some(into, done); });
+    }
   }
 
   void stream(const std::function<void(Json)>& on_message) {
@@ -226,6 +234,38 @@ class Connection::Socket {
   }
 
  private:
+  using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
+
+  // Asio would copy each record once more, and make a system call and a packet of it.
+  void write_together(std::string_view bytes) {
+    if (!sealed_) {
+      std::array<BIO*, 2> ends{};
+      if (BIO_new_bio_pair(ends.data(), chunk_bytes + record_bytes, &ends[1], 1) != 1) throw std::bad_alloc();
+      sealing_.reset(ends[0]);
+      sealed_.reset(ends[1]);
+    }
+    for (; !bytes.empty(); bytes.remove_prefix(std::min(bytes.size(), chunk_bytes))) {
+      seal(bytes.substr(0, chunk_bytes));
+      for (char* start = nullptr; BIO_pending(sealed_.get()) > 0;) {
+        const auto size = static_cast<std::size_t>(BIO_nread(sealed_.get(), &start, INT_MAX));
+        for (asio::const_buffer rest(start, size); rest.size() > 0;)
+          rest += await([&](const Done& done) { tls_.next_layer().async_write_some(rest, done); });
+      }
+    }
+  }
+
+  void seal(std::string_view bytes) {
+    BIO* const usual = SSL_get_wbio(session());
+    BIO_up_ref(usual);
+    BIO_up_ref(sealing_.get());
+    SSL_set0_wbio(session(), sealing_.get());
+    for (std::size_t count = 0;
+         !bytes.empty() && SSL_write_ex(session(), bytes.data(), bytes.size(), &count) == 1;)
+      bytes.remove_prefix(count);
+    SSL_set0_wbio(session(), usual);
+    if (!bytes.empty()) fail(asio::error::broken_pipe);
+  }
+
   std::vector<tcp::endpoint> endpoints_of_peer() {
     if (!context_->checks_host) {
       const Endpoint endpoint = resolve(peer_);
@@ -244,7 +284,7 @@ class Connection::Socket {
     error_code ignored;
     ::fcntl(descriptor(), F_SETFD, FD_CLOEXEC);
     tls_.next_layer().set_option(tcp::no_delay(true), ignored);
-    tls_.next_layer().native_non_blocking(true, ignored);
+    tls_.next_layer().non_blocking(true, ignored);
     await(
         [&](const Done& done) { tls_.async_handshake(role, [done](error_code error) { done(error, 0); }); });
   }
@@ -331,6 +371,8 @@ class Connection::Socket {
   std::shared_ptr<Tls::Context> context_;
   asio::io_context io_{1};
   asio::ssl::stream<tcp::socket> tls_;
+  Bio sealing_{nullptr, BIO_free};  // the two ends of the buffer of write_together()
+  Bio sealed_{nullptr, BIO_free};
   std::string peer_;
   Timeout timeout_;
   std::string peeked_;

@@ -70,8 +70,10 @@ Draft::Draft(const fs::path& folder) : path_(new_draft_in(folder)), file_(create
 
 Draft::~Draft() { discard_unfinished(path_); }
 
+void Draft::append_unhashed(std::string_view bytes) { write_all(file_.get(), bytes, path_.parent_path()); }
+
 void Draft::append(std::string_view bytes) {
-  write_all(file_.get(), bytes, path_.parent_path());
+  append_unhashed(bytes);
   if (expects_sync_ && is_writeback_due(checksum_.bytes(), bytes.size())) start_writeback(file_.get());
   checksum_.add(bytes);
 }

@@ -87,6 +87,8 @@ class Draft {
   Draft& operator=(Draft&&) = delete;
 
   void append(std::string_view bytes);
+  // For a file whose blob() nobody will ask for.
+  void append_unhashed(std::string_view bytes);
   // For a file that is to be synced: what is appended from now on starts on its way to the disk.
   void expect_sync() { expects_sync_ = true; }
   [[nodiscard]] Blob blob() const { return checksum_.blob(); }

@@ -109,15 +109,21 @@ bool BlobStore::is_sound(const fs::path& path, const std::string& hash) {
 bool BlobStore::verify(const fs::path& path, const std::string& hash) {
   const auto seen = fingerprint(path);
   if (!seen) return false;
+  std::unique_lock lock(mutex_);
+  const auto known = verified_.find(*seen);
+  // They follow from the hash, and a program is read again at every checkpoint.
+  auto checksums =
+      known != verified_.end() && known->second.hash == hash ? known->second.checksums : std::nullopt;
+  lock.unlock();
   Survey found;
   try {
-    found = survey(path);
+    found = checksums ? Survey{identify(path), std::move(*checksums)} : survey(path);
   } catch (const std::system_error& error) {
     distrust(path);
     if (!means_absence(error.code())) throw;
   }
   const bool sound = found.blob.hash == hash;
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   if (sound) {
     verified_[*seen] = {hash, now(), std::move(found.checksums)};
   } else {

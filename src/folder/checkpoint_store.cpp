@@ -6,6 +6,7 @@
 #include "launch/memory_room.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <set>
@@ -57,11 +58,14 @@ fs::path CheckpointStore::index_of(const std::string& job, const SavedPart& part
   return root_ / job / "parts" / fmt::format("{}-{}-{}", part.attempt, part.epoch, part.domain);
 }
 
+// Each cut asks this of every file, so it makes no fs::path, which allocates for each of its folders.
 bool CheckpointStore::has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const {
-  std::error_code error;
-  const std::uint64_t size = fs::file_size(files_of(job) / plain_name(name), error);
-  if (error && !means_absence(error)) throw std::system_error(error, "cannot look at " + name);
-  return !error && size == bytes;
+  struct stat found {};
+  if (::stat(fmt::format("{}/{}/files/{}", root_.native(), job, plain_name(name)).c_str(), &found) == 0)
+    return S_ISREG(found.st_mode) && std::cmp_equal(found.st_size, bytes);
+  const std::error_code error(errno, std::generic_category());
+  if (!means_absence(error)) throw std::system_error(error, "cannot look at " + name);
+  return false;
 }
 
 bool CheckpointStore::is_whole(const std::string& job, const SavedPart& part) const {
@@ -94,15 +98,25 @@ std::vector<SavedPart> CheckpointStore::load(const std::string& job) const {
   return parts;
 }
 
+CheckpointStore::Listed CheckpointStore::by_index(const std::string& job,
+                                                  const std::vector<SavedPart>& parts) const {
+  Listed listed;
+  for (const SavedPart& part : parts) listed[index_of(job, part)] = part;
+  return listed;
+}
+
 std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, const std::string& token,
                                                       const Checkpoint& restore) {
   const std::lock_guard lock(mutex_);
   tokens_[job] = token;
   received_.erase(job);
+  listed_[job].clear();
   fs::create_directories(files_of(job));
   fs::create_directories(root_ / job / "parts");
   try {
-    return keep_only(job, restore);
+    std::vector<SavedPart> whole = keep_only(job, restore);
+    listed_[job] = by_index(job, whole);
+    return whole;
   } catch (const std::system_error&) {
     if (++failed_reads_[job] <= tries_to_read) throw;
     return {};  // the fault is not one that passes, so the job must do without this machine's parts
@@ -148,25 +162,26 @@ SavedPart CheckpointStore::find(const std::string& job, const Checkpoint& checkp
 
 void CheckpointStore::measure(const std::string& job, std::vector<SavedPart>& parts) {
   std::unique_lock lock(mutex_);
-  FileSizes known;
-  std::map<std::string, std::string> hashes;
-  for (SavedPart& earlier : load(job)) {
-    known.merge(earlier.files);
-    hashes.merge(earlier.hashes);
-  }
+  if (!listed_.contains(job)) throw std::runtime_error("the attempt is over");
+  const Listed& earlier = listed_[job];
   failed_reads_.erase(job);
   for (SavedPart& part : parts) {
     for (auto& [name, bytes] : part.files) {
-      const auto old = known.find(name);
-      bytes = old != known.end() ? old->second : fs::file_size(files_of(job) / plain_name(name));
-      if (old != known.end() && !has_file(job, name, bytes))
+      const auto has_it = [&name = name](const auto& each) { return each.second.files.contains(name); };
+      const auto old = std::ranges::find_if(earlier, has_it);
+      bytes =
+          old != earlier.end() ? old->second.files.at(name) : fs::file_size(files_of(job) / plain_name(name));
+      if (old == earlier.end()) continue;
+      if (!has_file(job, name, bytes))
         throw DamagedFile(fmt::format("checkpoint file {} was cut or deleted", name));
+      if (old->second.hashes.contains(name)) part.hashes[name] = old->second.hashes.at(name);
     }
   }
   lock.unlock();
   for (SavedPart& part : parts) {
-    for (const auto& [name, bytes] : part.files)
-      part.hashes[name] = hashes.contains(name) ? hashes[name] : identify(files_of(job) / name).hash;
+    for (const auto& [name, bytes] : part.files) {
+      if (!part.hashes.contains(name)) part.hashes[name] = identify(files_of(job) / name).hash;
+    }
   }
 }
 
@@ -178,8 +193,10 @@ void CheckpointStore::add(const std::string& job, const std::string& token,
     if (!is_whole(job, part)) throw std::runtime_error("a file of the checkpoint is missing");
     // A part that is restored or given again may have a synced index, which an unsynced one must not replace.
     const std::string index = encode_checked(part);
-    if (const std::optional<std::string> before = read_if_present(index_of(job, part)); before != index)
-      before ? replace_whole_file(index_of(job, part), index) : replace_file(index_of(job, part), index);
+    const fs::path path = index_of(job, part);
+    if (const std::optional<std::string> before = read_if_present(path); before != index)
+      before ? replace_whole_file(path, index) : replace_file(path, index);
+    listed_[job][path] = part;
   }
 }
 
@@ -188,30 +205,46 @@ void CheckpointStore::begin_sync(const std::string& job, const std::string& name
                     SYNC_FILE_RANGE_WRITE);
 }
 
-void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts,
-                           const FileSizes& synced) const {
+void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts) const {
+  sync_files(job, parts, {});
+  sync_indexes(job, parts);
+  sync_folders(job);
+}
+
+void CheckpointStore::sync_files(const std::string& job, const std::vector<SavedPart>& parts,
+                                 const FileSizes& synced) const {
   for (const std::string& name : names_in(parts)) {
-    if (!synced.contains(name)) OpenFile(files_of(job) / name, O_RDONLY).sync();
+    if (!synced.contains(name)) OpenFile(files_of(job) / plain_name(name), O_RDONLY).sync();
   }
+  OpenFile(files_of(job), O_RDONLY | O_DIRECTORY).sync();
+}
+
+void CheckpointStore::sync_indexes(const std::string& job, const std::vector<SavedPart>& parts) const {
   for (const SavedPart& part : parts) OpenFile(index_of(job, part), O_RDONLY).sync();
-  for (const fs::path& folder : {files_of(job), root_ / job / "parts", root_ / job, root_})
-    OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
+  OpenFile(root_ / job / "parts", O_RDONLY | O_DIRECTORY).sync();
+}
+
+void CheckpointStore::sync_folders(const std::string& job) const {
+  for (const fs::path& folder : {root_ / job, root_}) OpenFile(folder, O_RDONLY | O_DIRECTORY).sync();
 }
 
 void CheckpointStore::collect(const std::string& job, const Signal& signal) {
   std::unique_lock lock(mutex_);
-  std::vector<SavedPart> old;
-  std::vector<SavedPart> current;
   const Age committed(signal.committed.attempt, signal.committed.epoch);
   const auto is_abandoned = [&](const Age& age) {
     return age.first == signal.attempt && age.second <= signal.abandoned_epoch && age != committed;
   };
-  for (const SavedPart& part : load(job)) {
+  std::set<std::string> doomed;
+  Listed read;
+  Listed& parts = listed_.contains(job) ? listed_[job] : read = by_index(job, load(job));
+  std::erase_if(parts, [&](const auto& entry) {
+    const auto& [index, part] = entry;
     const Age age(part.attempt, part.epoch);
-    (age < committed || (is_abandoned(age) && part.base_epoch == 0) ? old : current).push_back(part);
-  }
-  for (const SavedPart& part : old) discard(index_of(job, part));
-  std::set<std::string> doomed = names_in(old);
+    if (age >= committed && (!is_abandoned(age) || part.base_epoch != 0)) return false;
+    discard(index);
+    for (const auto& [name, bytes] : part.files) doomed.insert(name);
+    return true;
+  });
   if (const auto received = received_.find(job); received != received_.end()) {
     std::erase_if(received->second, [&](const auto& entry) {
       const bool is_over = entry.first < committed || is_abandoned(entry.first);
@@ -219,11 +252,10 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
       return is_over;
     });
   }
+  for (const auto& [index, part] : parts)
+    std::erase_if(doomed, [&files = part.files](const std::string& name) { return files.contains(name); });
   lock.unlock();
-  const std::set<std::string> needed = names_in(current);
-  for (const std::string& name : doomed) {
-    if (!needed.contains(name)) discard(files_of(job) / name);
-  }
+  for (const std::string& name : doomed) discard(files_of(job) / name);
 }
 
 void CheckpointStore::note_committed(const std::string& job, const Resumption& resumption) {
@@ -266,6 +298,7 @@ bool CheckpointStore::forgives_read_error(const std::string& job) {
 
 void CheckpointStore::condemn(const std::string& job, const SavedPart& part, const std::string& file) {
   const std::lock_guard lock(mutex_);
+  if (listed_.contains(job)) listed_[job].erase(index_of(job, part));
   discard(index_of(job, part));
   if (part.files.contains(file)) discard(files_of(job) / file);
 }
@@ -302,6 +335,7 @@ void CheckpointStore::remove(const std::string& job) {
     const std::lock_guard lock(mutex_);
     tokens_.erase(job);
     received_.erase(job);
+    listed_.erase(job);
     failed_reads_.erase(job);
   }
   // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
@@ -322,24 +356,29 @@ FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, c
 }
 
 void CheckpointStore::send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
-                                   const std::function<void(const std::string& file)>& before_each) const {
+                                   const std::function<void(const std::string& file)>& before_each,
+                                   const Sink& onlooker) const {
   for (const auto& [name, bytes] : lacking) {
     if (before_each) before_each(name);
     const fs::path file = files_of(job) / plain_name(name);
     receiver.send({{"bytes", fs::file_size(file)}});
-    read_chunks(file, [&](std::string_view chunk) { receiver.send_bytes(chunk); });
+    read_chunks(file, [&](std::string_view chunk) {
+      if (onlooker) onlooker(chunk);
+      receiver.send_bytes(chunk);
+    });
   }
   (void)receiver.reply();
 }
 
 void CheckpointStore::send_ahead(Connection& receiver, const std::string& job, const std::string& token,
-                                 const SavedPart& piece, std::uint64_t later_bytes) const {
+                                 const SavedPart& piece, std::uint64_t later_bytes,
+                                 const Sink& onlooker) const {
   Json request{{"job", job},
                {"attempt", token},
                {"parts", Json::array()},
                {"piece", piece},
                {"later_bytes", later_bytes}};
-  send_offered(receiver, job, ask_to_copy(receiver, std::move(request), {piece}));
+  send_offered(receiver, job, ask_to_copy(receiver, std::move(request), {piece}), {}, onlooker);
 }
 
 void CheckpointStore::receive(Connection& sender, const Json& request) {
@@ -365,7 +404,8 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
   for (const std::string& name : names) {
     const std::uint64_t bytes = sender.receive().at("bytes");
     Draft draft(files_of(job));
-    sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append(chunk); });
+    // TLS has checked them this far, and the part has the hash by which they are checked from here on.
+    sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append_unhashed(chunk); });
     draft.close();
     const std::lock_guard lock(mutex_);
     require_current(job, token);
@@ -374,7 +414,7 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
   }
   add(job, token, parts);
   // The machine that saved and synced an earlier attempt's part may be gone, or going.
-  if (!parts.empty() && parts.front().token != token) sync(job, parts, {});
+  if (!parts.empty() && parts.front().token != token) sync(job, parts);
   sender.send(Json::object());
 }
 

@@ -74,15 +74,21 @@ class CheckpointStore {
   [[nodiscard]] SavedPart find(const std::string& job, const Checkpoint& checkpoint,
                                std::uint32_t domain) const;
 
-  // Fills in the sizes and hashes of the files of parts that a node here wrote. Throws DamagedFile.
+  // Fills in the sizes and hashes of the files of parts that a node here wrote. It reads only the new files
+  // whose hashes they lack. Throws DamagedFile.
   void measure(const std::string& job, std::vector<SavedPart>& parts);
   // Records parts whose files are here. Throws if one is not, or if the attempt is over.
   void add(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
 
   // Has the disk begin on a file, so that sync() has less to wait for. That also reports any error.
   void begin_sync(const std::string& job, const std::string& name) const;
-  // Makes parts that have been added outlast a power cut. The `synced` files already would.
-  void sync(const std::string& job, const std::vector<SavedPart>& parts, const FileSizes& synced) const;
+  // Makes parts that have been added outlast a power cut.
+  void sync(const std::string& job, const std::vector<SavedPart>& parts) const;
+  // Its steps. The first leaves out the `synced` files, and may come before add(). Once is enough for the
+  // last.
+  void sync_files(const std::string& job, const std::vector<SavedPart>& parts, const FileSizes& synced) const;
+  void sync_indexes(const std::string& job, const std::vector<SavedPart>& parts) const;
+  void sync_folders(const std::string& job) const;
 
   // Deletes the parts that can no longer be restored, and the files that only they need or that were
   // sent ahead of them.
@@ -111,21 +117,24 @@ class CheckpointStore {
   [[nodiscard]] static FileSizes offer(Connection& receiver, const std::string& job, const std::string& token,
                                        const std::vector<SavedPart>& parts);
   void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
-                    const std::function<void(const std::string& file)>& before_each = {}) const;
+                    const std::function<void(const std::string& file)>& before_each = {},
+                    const Sink& onlooker = {}) const;
   // Sends the files of `piece`, which is some of a part that will follow. The other machine refuses unless it
-  // has room for `later_bytes` too.
+  // has room for `later_bytes` too. `onlooker` sees the bytes that are sent.
   void send_ahead(Connection& receiver, const std::string& job, const std::string& token,
-                  const SavedPart& piece, std::uint64_t later_bytes) const;
+                  const SavedPart& piece, std::uint64_t later_bytes, const Sink& onlooker = {}) const;
   void receive(Connection& sender, const Json& request);
 
  private:
   using Age = std::pair<std::uint32_t, std::int64_t>;  // attempt and epoch
+  using Listed = std::map<std::string, SavedPart>;     // by the path of its index
 
   [[nodiscard]] fs::path index_of(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
   [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool is_of_lost_past(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
+  [[nodiscard]] Listed by_index(const std::string& job, const std::vector<SavedPart>& parts) const;
   std::vector<SavedPart> keep_only(const std::string& job, const Checkpoint& restore);
   void require_current(const std::string& job, const std::string& token) const;
 
@@ -134,6 +143,9 @@ class CheckpointStore {
   std::mutex mutex_;                                       // held while the set of parts changes
   std::map<std::string, std::string> tokens_;              // of each job's current attempt
   std::map<std::string, unsigned> failed_reads_;           // since the job last saved a part here
+  // What the indexes say, for each job that has a token. Only the routine of a cut goes by this: a restore or
+  // a check reads the disk.
+  std::map<std::string, Listed> listed_;
   // By job, the files that came for each checkpoint. Their parts may never follow.
   std::map<std::string, std::map<Age, Names>> received_;
 };

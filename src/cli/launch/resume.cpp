@@ -106,7 +106,7 @@ void deal_out(const Found& found, const std::vector<fs::path>& stores, const std
         link_or_copy(held.files / name, file);
       }
       store.adopt(job, part, found.resumption);
-      store.sync(job, {part}, {});
+      store.sync(job, {part});
     }
   }
 }

@@ -7,6 +7,8 @@
 
 namespace troth::keeper {
 
+using Purpose = FileStreams::Purpose;
+
 struct CheckpointCopier::State {
   // Less than this is sent with its parts, which saves a connection.
   static constexpr std::uint64_t least_streamed_bytes = std::uint64_t{4} << 20;
@@ -18,6 +20,7 @@ struct CheckpointCopier::State {
   std::size_t wanted;
 
   std::map<std::uint32_t, FileSizes> synced;  // the files of each domain's last part
+  std::map<std::string, std::string> hashes;  // of files that went ahead of parts which are yet to come
   std::map<std::string, std::pair<std::shared_ptr<Connection>, Instant>> lingering;  // by address
 
   std::mutex mutex;
@@ -35,18 +38,35 @@ struct CheckpointCopier::State {
   }
 
   void secure(std::vector<SavedPart> parts) {
-    if (parts.front().token == token) machine.checkpoints.measure(job, parts);
-    machine.checkpoints.add(job, token, parts);
-    std::future<void> on_disk = std::async(std::launch::async, [&] { sync(parts); });
-    copy(parts);
-    on_disk.get();
-  }
-
-  void sync(const std::vector<SavedPart>& parts) {
+    CheckpointStore& store = machine.checkpoints;
     FileSizes known;
     for (const auto& [domain, files] : synced) known.insert(files.begin(), files.end());
-    machine.checkpoints.sync(job, parts, known);
+    std::future<void> files_on_disk =
+        std::async(std::launch::async, [&, parts] { store.sync_files(job, parts, known); });
+    if (parts.front().token == token) {
+      use_hashes_of_streams(parts);
+      store.measure(job, parts);
+    }
+    store.add(job, token, parts);
+    std::future<void> indexes_on_disk = std::async(std::launch::async, [&] {
+      store.sync_indexes(job, parts);
+      if (synced.empty()) store.sync_folders(job);
+    });
+    copy(parts);
+    files_on_disk.get();
+    indexes_on_disk.get();
     for (const SavedPart& part : parts) synced[part.domain] = part.files;
+  }
+
+  // So that a file is read only once.
+  void use_hashes_of_streams(std::vector<SavedPart>& parts) {
+    std::unique_lock lock(mutex);
+    const auto all = streams;
+    lock.unlock();
+    for (const auto& [address, each] : all) hashes.merge(each->take_hashes());
+    for (SavedPart& part : parts) {
+      for (const auto& [name, bytes] : part.files) part.hashes.insert(hashes.extract(name));
+    }
   }
 
   void copy(const std::vector<SavedPart>& parts) {
@@ -89,7 +109,7 @@ struct CheckpointCopier::State {
     if (total_bytes(lacking) >= least_streamed_bytes) {
       partner.reset();
       ahead->add({.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
-                 parts.front().token != token);
+                 parts.front().token != token ? Purpose::repair : Purpose::further_copy);
       ahead->wait();
       partner = connect(address);
       lacking = CheckpointStore::offer(*partner, job, token, parts);
@@ -157,7 +177,8 @@ void CheckpointCopier::begin(const SavedPart& piece) {
   });
   const std::lock_guard lock(state_->mutex);
   for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next)
-    state_->streams_to(state_->partners[next])->add(piece, false);
+    state_->streams_to(state_->partners[next])
+        ->add(piece, next == 0 ? Purpose::first_copy : Purpose::further_copy);
 }
 
 void CheckpointCopier::hurry(bool hurries) { state_->pace->hurries = hurries; }

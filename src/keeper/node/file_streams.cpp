@@ -17,14 +17,14 @@ std::size_t FileStreams::streams_wanted() const {
                                std::clamp(workers, 2U, most_streams));
 }
 
-void FileStreams::add(const SavedPart& piece, bool is_repair) {
+void FileStreams::add(const SavedPart& piece, Purpose purpose) {
   const std::lock_guard lock(mutex_);
   if (failed_ || cancelled_) return;
   for (const auto& file : piece.files)
-    queue_.push_back({.attempt = piece.attempt, .epoch = piece.epoch, .files = {file}});
+    queue_.emplace_back(SavedPart{.attempt = piece.attempt, .epoch = piece.epoch, .files = {file}}, purpose);
   const std::uint64_t bytes = total_bytes(piece.files);
   unsent_bytes_ += bytes;
-  burst_bytes_ += is_repair ? bytes / repair_slowness : bytes;
+  burst_bytes_ += purpose == Purpose::repair ? bytes / repair_slowness : bytes;
   start_streams();
   changed_.notify_all();
 }
@@ -39,7 +39,13 @@ void FileStreams::start_streams() {
 }
 
 void FileStreams::drop_queue() {
-  for (const SavedPart& piece : std::exchange(queue_, {})) unsent_bytes_ -= total_bytes(piece.files);
+  for (const auto& [piece, purpose] : std::exchange(queue_, {})) unsent_bytes_ -= total_bytes(piece.files);
+}
+
+std::map<std::string, std::string> FileStreams::take_hashes() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return queue_.empty() && sending_ == 0; });
+  return std::exchange(hashes_, {});
 }
 
 void FileStreams::wait() {
@@ -66,14 +72,14 @@ void FileStreams::serve() {
   const auto has_news = [this] { return cancelled_ || (!queue_.empty() && sending_ < streams_wanted()); };
   // While others are sending, one of them will take what is left.
   while (changed_.wait_for(lock, stream_linger, has_news) && !cancelled_) {
-    const SavedPart piece = std::move(queue_.front());
+    const auto [piece, purpose] = std::move(queue_.front());
     queue_.pop_front();
     ++sending_;
     lock.unlock();
     bool sent = false;
     std::exception_ptr silence;
     try {
-      send(partner, piece);
+      send(partner, piece, purpose);
       sent = true;
     } catch (const NetworkError& error) {
       if (error.cause() == NetworkError::Cause::silent) silence = std::current_exception();
@@ -92,8 +98,8 @@ void FileStreams::serve() {
   --threads_;
 }
 
-void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& piece) {
-  const bool is_new = !partner;
+void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& piece, Purpose purpose) {
+  const bool is_new = !partner || !partner->is_open();
   if (is_new) partner = std::make_shared<Connection>(machine_.tls, address_);
   std::unique_lock lock(mutex_);
   if (cancelled_) return;
@@ -106,7 +112,13 @@ void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& pi
   partner->pace(pace_->of(burst_bytes_) / streams_wanted());
   const std::uint64_t later_bytes = unsent_bytes_ - total_bytes(piece.files);
   lock.unlock();
-  machine_.checkpoints.send_ahead(*partner, job_, token_, piece, later_bytes);
+  Checksum checksum;
+  machine_.checkpoints.send_ahead(*partner, job_, token_, piece, later_bytes, [&](std::string_view bytes) {
+    if (purpose == Purpose::first_copy) checksum.add(bytes);
+  });
+  lock.lock();
+  const auto& [name, bytes] = *piece.files.begin();
+  if (checksum.bytes() == bytes) hashes_[name] = checksum.blob().hash;
 }
 
 }  // namespace troth::keeper

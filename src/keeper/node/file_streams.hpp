@@ -9,8 +9,9 @@
 
 namespace troth::keeper {
 
-// A connection that is kept for the next checkpoint needs no handshake.
-inline constexpr std::chrono::seconds stream_linger{3};
+// A connection that is kept for the next checkpoint needs no handshake. The other side would close it at
+// bulk_timeout.
+inline constexpr Duration stream_linger = bulk_timeout - usual_timeout;
 
 struct CopyPace {
   static constexpr std::uint64_t full_speed = std::uint64_t{1} << 40;
@@ -34,8 +35,13 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
         address_(std::move(address)),
         pace_(std::move(pace)) {}
 
-  // Queues the files of `piece`, and does not block. A repair is of a checkpoint that has lost a copy.
-  void add(const SavedPart& piece, bool is_repair);
+  // A repair is of a checkpoint that has lost a copy.
+  enum class Purpose : std::uint8_t { first_copy, further_copy, repair };
+  // Queues the files of `piece`, and does not block.
+  void add(const SavedPart& piece, Purpose purpose);
+  // Returns when nothing is left to send, with the hashes of the files whose first copies have gone since the
+  // last call.
+  [[nodiscard]] std::map<std::string, std::string> take_hashes();
   // Returns when nothing is left to send. Throws NetworkError if the partner fell silent, since another try
   // would wait as long again.
   void wait();
@@ -48,7 +54,7 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
   void start_streams();
   void drop_queue();
   void serve();
-  void send(std::shared_ptr<Connection>& partner, const SavedPart& piece);
+  void send(std::shared_ptr<Connection>& partner, const SavedPart& piece, Purpose purpose);
 
   Machine& machine_;
   const std::string job_;
@@ -58,7 +64,8 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<SavedPart> queue_;  // of one file each
+  std::deque<std::pair<SavedPart, Purpose>> queue_;  // of one file each
+  std::map<std::string, std::string> hashes_;
   std::uint64_t unsent_bytes_ = 0;
   std::uint64_t burst_bytes_ = 0;  // since the last wait(); they set the pace
   std::size_t threads_ = 0;

@@ -4,13 +4,34 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <numeric>
+#include <thread>
+
 #include "control/addresses.hpp"
 #include "scratch_folder.hpp"
 
 namespace troth::keeper {
 namespace {
 
-using Copier = InScratchFolder;
+class Copier : public InScratchFolder {
+ protected:
+  Copier() { machine.checkpoints.begin_attempt("job", "token", {}); }
+
+  std::future<std::string> secure(const SavedPart& part) {
+    const auto outcome = std::make_shared<std::promise<std::string>>();
+    copier.secure({part}, [outcome](const std::string& text, bool /*damage*/) { outcome->set_value(text); });
+    return outcome->get_future();
+  }
+
+  Machine machine{.self = {.dir = dir},
+                  .tls = tls,
+                  .identity = ClusterIdentity(dir, {}, tls),
+                  .join_probe = JoinProbe(security::Credentials::create(dir / "other")),
+                  .checkpoints = CheckpointStore(dir / "checkpoints")};
+  const fs::path files = machine.checkpoints.files_of("job");
+  const Listener partner = listen_on("127.0.0.1", {});
+  CheckpointCopier copier{machine, "job", "token", {Endpoint{"127.0.0.1", partner.port}.text()}, 1};
+};
 
 bool is_called(const Listener& listener, Timeout patience) {
   pollfd state{.fd = listener.socket.get(), .events = POLLIN};
@@ -23,19 +44,9 @@ Descriptor next_caller(const Listener& listener) {
 }
 
 TEST_F(Copier, LeavesAPartnerThatIsReplacedWhileFilesAreOnTheirWay) {
-  Machine machine{.self = {.dir = dir},
-                  .tls = tls,
-                  .identity = ClusterIdentity(dir, {}, tls),
-                  .join_probe = JoinProbe(security::Credentials::create(dir / "other")),
-                  .checkpoints = CheckpointStore(dir / "checkpoints")};
-  machine.checkpoints.begin_attempt("job", "token", {});
-  replace_file(machine.checkpoints.files_of("job") / "large", std::string(std::size_t{4} << 20, 'x'));
-  const Listener partner = listen_on("127.0.0.1", {});
-  CheckpointCopier copier(machine, "job", "token", {Endpoint{"127.0.0.1", partner.port}.text()}, 1);
-  const auto outcome = std::make_shared<std::promise<std::string>>();
-  std::future<std::string> error = outcome->get_future();
-  copier.secure({{.attempt = 1, .epoch = 1, .token = "token", .files = {{"large", 0}}}},
-                [outcome](const std::string& text, bool /*damage*/) { outcome->set_value(text); });
+  replace_file(files / "large", std::string(std::size_t{4} << 20, 'x'));
+  std::future<std::string> error =
+      secure({.attempt = 1, .epoch = 1, .token = "token", .files = {{"large", 0}}});
 
   Connection offer(tls, next_caller(partner));
   offer.set_timeout(bulk_timeout);
@@ -47,6 +58,47 @@ TEST_F(Copier, LeavesAPartnerThatIsReplacedWhileFilesAreOnTheirWay) {
   }
   EXPECT_EQ(error.get(), "no second machine took a copy: its partner has changed");
   EXPECT_FALSE(is_called(partner, {}));
+}
+
+// Its hash is of the bytes that the partner got, so what happens to the file after that is found.
+TEST_F(Copier, ReadsAFileOnlyAsItSendsIt) {
+  CheckpointStore theirs(dir / "theirs");
+  theirs.begin_attempt("job", "token", {});
+  std::string bytes((std::size_t{3} << 20) + 1, '\0');
+  std::iota(bytes.begin(), bytes.end(), '\0');
+  replace_file(files / "large", bytes);
+  const SavedPart part{.attempt = 1, .epoch = 1, .token = "token", .files = {{"large", bytes.size()}}};
+  copier.begin(part);
+  Connection stream(tls, next_caller(partner));
+  theirs.receive(stream, stream.receive());
+
+  replace_file(files / "large", std::string(bytes.size(), 'x'));
+  std::future<std::string> error = secure(part);
+  Connection offer(tls, next_caller(partner));
+  theirs.receive(offer, offer.receive());
+  ASSERT_EQ(error.get(), "");
+  EXPECT_TRUE(read_whole_file(theirs.files_of("job") / "large") == bytes);
+  const SavedPart listed = theirs.find("job", {.attempt = 1, .epoch = 1}, 0);
+  EXPECT_TRUE(theirs.check("job", listed, "large"));
+  EXPECT_FALSE(machine.checkpoints.check("job", listed, "large"));
+}
+
+TEST_F(Copier, KeepsItsConnectionForACutSecondsLater) {
+  CheckpointStore theirs(dir / "theirs");
+  theirs.begin_attempt("job", "token", {});
+  replace_file(files / "small", "bytes");
+  SavedPart part{.attempt = 1, .epoch = 1, .token = "token", .files = {{"small", 0}}};
+  std::future<std::string> error = secure(part);
+  Connection offer(tls, next_caller(partner));
+  offer.set_timeout(bulk_timeout);
+  theirs.receive(offer, offer.receive());
+  ASSERT_EQ(error.get(), "");
+
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  part.epoch = 2;
+  error = secure(part);
+  theirs.receive(offer, offer.receive());
+  EXPECT_EQ(error.get(), "");
 }
 
 }  // namespace

@@ -75,10 +75,32 @@ TEST_F(Checkpoints, AReadErrorDeletesNothing) {
   save(store, "first", 2);
   const Checkpoint committed{.attempt = 1, .epoch = 2, .parts = 1, .token = "first"};
   with_unreadable("1-2-0", [&] {
-    EXPECT_THROW(store.collect("job", {.attempt = 1, .committed = committed}), std::system_error);
+    CheckpointStore restarted(store.root());
+    EXPECT_THROW(restarted.collect("job", {.attempt = 1, .committed = committed}), std::system_error);
     EXPECT_THROW(store.begin_attempt("job", "second", committed), std::system_error);
   });
   EXPECT_EQ(store.begin_attempt("job", "third", committed).size(), 1U);
+}
+
+TEST_F(Checkpoints, ACutReadsNoEarlierIndex) {
+  store.begin_attempt("job", "first", {});
+  save(store, "first", 1);
+  const SavedPart second = save(store, "first", 2);
+  const Checkpoint committed{.attempt = 1, .epoch = 2, .parts = 1, .token = "first"};
+  with_unreadable("1-2-0", [&] {
+    store.collect("job", {.attempt = 1, .committed = committed});
+    EXPECT_EQ(save(store, "first", 3).hashes.at("values"), second.hashes.at("values"));
+  });
+  EXPECT_FALSE(has("manifest-1"));
+  EXPECT_EQ(store.parts_of("job", committed).size(), 1U);
+}
+
+TEST_F(Checkpoints, ARestoreBelievesTheDiskAndNotTheMemory) {
+  store.begin_attempt("job", "first", {});
+  save(store, "first", 1);
+  replace_file(store.root() / "job" / "parts" / "1-1-0", "torn");
+  EXPECT_TRUE(
+      store.begin_attempt("job", "second", {.attempt = 1, .epoch = 1, .parts = 1, .token = "first"}).empty());
 }
 
 TEST_F(Checkpoints, AReadErrorThatLastsDoesNotStopTheJobForGood) {
