@@ -20,24 +20,28 @@ void DiskBlocks::add(ThreadContext& context, const BlockName& name, std::uint32_
     own = {.seed = file.seed, .bytes = file.bytes, .records = file.records, .spill = file.spill};
     file.name.copy(own.name.data(), own.name.size() - 1);
   }
-  *entries_.extend(context) = {.name = name,
-                               .offset = place.offset,
-                               .bytes = static_cast<std::uint32_t>(bytes),
-                               .index = place.index,
-                               .file = id};
+  *entries_.at(run_of(name)).extend(context) = {.name = name,
+                                                .offset = place.offset,
+                                                .bytes = static_cast<std::uint32_t>(bytes),
+                                                .index = place.index,
+                                                .file = id};
 }
 
-void DiskBlocks::sort(ThreadContext& context, const std::function<Block*(const BlockName&)>& in_memory) {
+void DiskBlocks::sort_spills(ThreadContext& context) {
   for (File& file : files_.items()) {
     if (file.spill.serial != 0) *spills_.extend(context) = &file;
   }
   std::ranges::stable_sort(spills_.items(), {}, &File::spill);
+}
+
+void DiskBlocks::sort(std::size_t run, const std::function<Block*(const BlockName&)>& in_memory) {
+  SharedVector<Entry>& entries = entries_.at(run);
   // A data file's copy comes first, since the next checkpoint can keep that.
-  std::ranges::sort(entries_.items(), {}, [&](const Entry& entry) {
+  std::ranges::sort(entries.items(), {}, [&](const Entry& entry) {
     return std::tuple(entry.name, is_spilled(entry), std::uint32_t{entry.file});
   });
-  entries_.truncate(entries_.size() - std::ranges::unique(entries_.items(), {}, &Entry::name).size());
-  for (Entry& entry : entries_.items()) entry.block = in_memory(entry.name);
+  entries.truncate(entries.size() - std::ranges::unique(entries.items(), {}, &Entry::name).size());
+  for (Entry& entry : entries.items()) entry.block = in_memory(entry.name);
 }
 
 // Reads the rest of the block's record, without keeping it.
@@ -87,9 +91,9 @@ Block& DiskBlocks::read(ThreadContext& context, const Entry& entry, bool may_be_
 }
 
 DiskBlocks::Entry& DiskBlocks::entry_of(const BlockName& name) const {
-  const auto found = std::ranges::lower_bound(entries_.items(), name, {}, &Entry::name);
-  if (found == entries_.items().end() || found->name != name)
-    throw Malformed("it names a block that no file has");
+  const std::span<Entry> run = entries_.at(run_of(name)).items();
+  const auto found = std::ranges::lower_bound(run, name, {}, &Entry::name);
+  if (found == run.end() || found->name != name) throw Malformed("it names a block that no file has");
   return *found;
 }
 
@@ -191,16 +195,19 @@ Spill& DiskBlocks::spill(ThreadContext& context, const BlockName& name) {
   return *found->adopted;
 }
 
-void DiskBlocks::clear(ThreadContext& context) {
-  for (const Entry& entry : entries_.items()) {
+void DiskBlocks::release(ThreadContext& context, std::size_t run) {
+  for (const Entry& entry : entries_.at(run).items()) {
     if (entry.block != nullptr) context.release(*entry.block);
   }
+  entries_.at(run).free(context);
+}
+
+void DiskBlocks::clear(ThreadContext& context) {
   for (const File& file : files_.items()) {
     if (file.used != nullptr) Stubs(context).stop_using(*file.used);
   }
   files_.free(context);
   spills_.free(context);
-  entries_.free(context);
   borrowed_.free(context);
 }
 

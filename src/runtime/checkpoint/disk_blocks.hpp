@@ -13,14 +13,20 @@ namespace troth::runtime {
 
 class DiskBlocks {
  public:
-  // One thread at a time, and then sort(). `id` is as SavedAt::file.
+  // The table is in runs, so that a thread can sort or release each.
+  static constexpr std::size_t runs = 64;
+  // Blocks that were named in turn tend to be wanted in turn, so they stay together.
+  static std::size_t run_of(const BlockName& name) { return (name.serial >> 6) * 0x9E3779B97F4A7C15 >> 58; }
+
+  // One thread at a time, and then the two that sort. `id` is as SavedAt::file.
   void add(ThreadContext& context, const BlockName& name, std::uint32_t id, const DataFile& file,
            RecordPlace place, std::size_t bytes);
+  void sort_spills(ThreadContext& context);
   // `in_memory` returns a block of that name with a reference, or null.
-  void sort(ThreadContext& context, const std::function<Block*(const BlockName&)>& in_memory);
+  void sort(std::size_t run, const std::function<Block*(const BlockName&)>& in_memory);
 
   [[nodiscard]] bool has(const BlockName& name) const {
-    return std::ranges::binary_search(entries_.items(), name, {}, &Entry::name);
+    return std::ranges::binary_search(entries_.at(run_of(name)).items(), name, {}, &Entry::name);
   }
   // These return a reference, and throw Malformed or DamagedFile.
   Block& find(ThreadContext& context, const BlockName& name);
@@ -34,6 +40,8 @@ class DiskBlocks {
   // From now on, a block that a replay has made again is taken instead of the saved one.
   // Requires: no replay is under way.
   void prefer_made() { prefers_made_ = true; }
+  // The last calls, for each run and then once.
+  void release(ThreadContext& context, std::size_t run);
   void clear(ThreadContext& context);
 
  private:
@@ -73,7 +81,7 @@ class DiskBlocks {
   SpinLock lock_;               // guards what changes after sort()
   SharedVector<File> files_;    // by id
   SharedVector<File*> spills_;  // by name
-  SharedVector<Entry> entries_;
+  std::array<SharedVector<Entry>, runs> entries_;
   SharedVector<Entry*> borrowed_;  // those of spills that are in memory
   std::size_t borrowed_bytes_ = 0;
   std::size_t next_sweep_bytes_ = 0;

@@ -14,6 +14,9 @@ constexpr std::size_t least_indexed_bytes = least_evicted_bytes;
 // A long record may be mostly handles, of promises that have no record of their own.
 constexpr std::size_t record_bytes_each_cell = 256;
 
+// Each looks at every name, to find those of its share.
+constexpr std::size_t most_checking_threads = 16;
+
 bool has(const std::vector<Shards>& homes, const Address& address) {
   return std::ranges::any_of(homes, [&](const Shards& shards) { return shards.has(address); });
 }
@@ -115,7 +118,12 @@ void Loader::read(const std::vector<PartToLoad>& parts) {
   loaded_.cells = &RestoredCells::create(context, loaded_.homes);
   replays_ = new (context.allocate(sizeof(Replays))) Replays(*loaded_.cells);
   in_parallel(host_, files_.size(), [&](std::size_t index) { survey(files_[index]); });
-  check_unnamed_blocks();
+  const std::size_t shares = std::min<std::size_t>(domain_.scheduler.workers(), most_checking_threads);
+  in_parallel(host_, shares, [&](std::size_t share) { check_unnamed_blocks(share, shares); });
+  for (File& file : files_) {
+    file.named = decltype(file.named)();
+    file.unchecked = decltype(file.unchecked)();
+  }
 }
 
 // `visit` ends each record.
@@ -175,21 +183,27 @@ void Loader::survey(File& file) {
 // The survey has taken the kind and the name of each large block on trust. A damaged name would hide the
 // block, and a damaged kind would hide a value or a task. Either way, no sound record names it, or another
 // block has that name too.
-void Loader::check_unnamed_blocks() {
+void Loader::check_unnamed_blocks(std::size_t share, std::size_t shares) const {
+  const auto is_own = [=](const BlockName& name) {
+    return DiskBlocks::run_of(name) * shares / DiskBlocks::runs == share;
+  };
   boost::unordered_flat_set<BlockName> unnamed;
   std::vector<BlockName> repeated;
   for (const File& file : files_) {
     for (const auto& [name, place] : file.unchecked) {
-      if (!unnamed.insert(name).second) repeated.push_back(name);
+      if (is_own(name) && !unnamed.insert(name).second) repeated.push_back(name);
     }
   }
-  for (File& file : files_) {
-    for (const BlockName& name : std::exchange(file.named, {})) unnamed.erase(name);
+  for (const File& file : files_) {
+    for (const BlockName& name : file.named) {
+      if (is_own(name)) unnamed.erase(name);
+    }
   }
   unnamed.insert(repeated.begin(), repeated.end());
-  for (File& file : files_) {
+  if (unnamed.empty()) return;
+  for (const File& file : files_) {
     const DataFile& data = archive_.files.at(file.id);
-    for (const auto& block : std::exchange(file.unchecked, {})) {
+    for (const auto& block : file.unchecked) {
       if (!unnamed.contains(block.first)) continue;
       blaming(data.name, [&] {
         RecordReader in(*domain_.attempt.disk, data, block.second);
@@ -238,7 +252,10 @@ void Loader::rebuild() {
   ThreadContext context(domain_);
   if (const auto names = take_names(&File::of_histories); !names.empty())
     read_small_blocks([&](const File& /*file*/, const BlockName& name) { return names.contains(name); });
-  replays_->blocks().sort(context, [this](const BlockName& name) { return in_memory(name); });
+  replays_->blocks().sort_spills(context);
+  in_parallel(host_, DiskBlocks::runs, [this](std::size_t run) {
+    replays_->blocks().sort(run, [this](const BlockName& name) { return in_memory(name); });
+  });
   std::size_t cells = 0;
   for (const File& file : files_) cells += file.cells;
   loaded_.cells->expect(context, cells);
@@ -275,6 +292,10 @@ void Loader::rebuild() {
         file.tasks, std::back_inserter(file.part->source.shares == 1 ? loaded_.tasks : loaded_.spread_tasks));
   }
   for (const auto& [name, block] : std::exchange(in_memory_, {})) context.release(*block);
+  in_parallel(host_, DiskBlocks::runs, [this](std::size_t run) {
+    ThreadContext own(domain_);
+    replays_->blocks().release(own, run);
+  });
   std::exchange(replays_, nullptr)->destroy(context);
 }
 

@@ -63,7 +63,7 @@ class Loader {
   void each_live_record(const File& file,
                         const std::function<void(RecordReader&, RecordKind, RecordPlace)>& visit);
   void survey(File& file);
-  void check_unnamed_blocks();
+  void check_unnamed_blocks(std::size_t share, std::size_t shares) const;
   boost::unordered_flat_set<BlockName> take_names(std::vector<BlockName> File::*list);
   void read_small_blocks(const std::function<bool(const File&, const BlockName&)>& wants);
   void keep_in_memory(ThreadContext& context, const BlockName& name, Block& block);

@@ -136,6 +136,12 @@ void Restorer::list_entries(std::span<Task* const> tasks) {
 
 void Restorer::begin() {
   claims_.end();
+  RestoredCells& cells = *std::exchange(loader_.loaded().cells, nullptr);
+  host_.in_parallel(cells.runs(), [&](std::size_t run) {
+    ThreadContext own(domain_);
+    cells.release(own, run);
+  });
+  cells.destroy(context_);
   // Or new tasks would be given ranks, and wait behind these whatever their priorities.
   const auto has_priority = [](const Task* task) { return task->spec.shows_priorities(); };
   if (std::ranges::any_of(loader_.loaded().tasks, has_priority) ||

@@ -142,7 +142,6 @@ void Claims::on_message(Message& message) {
 
 void Claims::settle() {
   std::set<Space> in_use;
-  restored_->each([&](const Cell& cell) { in_use.insert(cell.address.home); });
   std::vector<Cell*> unclaimed;
   Directory directory(context_);
   directory.each([&](Cell& cell) {
@@ -155,7 +154,8 @@ void Claims::settle() {
   });
   for (Cell* const cell : unclaimed) directory.make_private(*cell);
   // Every promise that is left now has a cell at its home, so a space with none need never be saved again.
-  inherited_.forget(domain_.index, [&](Space space) { return !in_use.contains(space); });
+  inherited_.forget(domain_.index,
+                    [&](Space space) { return !in_use.contains(space) && !restored_->keeps_any_of(space); });
 }
 
 void Claims::end() {
@@ -168,7 +168,7 @@ void Claims::end() {
   outboxes_.clear();
   relayed_.clear();
   for (Cell* const proxy : std::exchange(proxies_, {})) context_.release(*proxy);
-  std::exchange(restored_, nullptr)->destroy(context_);
+  restored_ = nullptr;
 }
 
 }  // namespace troth::runtime

@@ -35,7 +35,7 @@ class Claims {
 
   // Call before the first resolve(). Until end(), no value is published.
   void begin() { domain_.links.restoring.store(true); }
-  // Call once the domain has been loaded. They are destroyed at the end().
+  // Call once the domain has been loaded. They must last until the end().
   void take(RestoredCells& cells) { restored_ = &cells; }
   // Requires: every domain knows the heir of every space.
   void claim_all();

@@ -29,7 +29,7 @@ bool retain_if_used(Cell& cell) {
 
 RestoredCells& RestoredCells::create(ThreadContext& context, std::span<const Shards> homes) {
   RestoredCells& cells = *context.create<RestoredCells>();
-  for (const Shards& shards : homes) *cells.homes_.extend(context) = shards;
+  for (const Shards& shards : homes) *cells.homes_.extend(context) = {shards};
   return cells;
 }
 
@@ -39,21 +39,26 @@ void RestoredCells::expect(ThreadContext& context, std::size_t count) {
   std::ranges::uninitialized_value_construct(buckets_);
 }
 
+void RestoredCells::release(ThreadContext& context, std::size_t run) const {
+  const std::span<Bucket> rest = buckets_.subspan(run * buckets_each_run);
+  for (const Bucket& bucket : rest.first(std::min(rest.size(), buckets_each_run))) {
+    for (Cell* cell = bucket.load(); cell != nullptr;) context.release(*std::exchange(cell, cell->next));
+  }
+}
+
 void RestoredCells::destroy(ThreadContext& context) {
-  each([&](Cell& cell) { context.release(cell); });
   context.deallocate(buckets_.data(), buckets_.size_bytes());
   homes_.free(context);
   context.deallocate(this, sizeof *this);
 }
 
-void RestoredCells::each(const std::function<void(Cell&)>& visit) const {
-  for (const Bucket& bucket : buckets_) {
-    for (Cell* cell = bucket.load(); cell != nullptr;) visit(*std::exchange(cell, cell->next));
-  }
+bool RestoredCells::keeps_any_of(Space space) const {
+  return std::ranges::any_of(homes_.items(),
+                             [&](const Home& home) { return home.shards.space == space && home.is_used; });
 }
 
 bool RestoredCells::is_home(const Address& address) const {
-  return std::ranges::any_of(homes_.items(), [&](const Shards& own) { return own.has(address); });
+  return std::ranges::any_of(homes_.items(), [&](const Home& own) { return own.shards.has(address); });
 }
 
 Cell* RestoredCells::find(const Address& address) const {
@@ -61,6 +66,10 @@ Cell* RestoredCells::find(const Address& address) const {
 }
 
 Cell& RestoredCells::keep(Cell& cell) {
+  for (Home& home : homes_.items()) {
+    const std::atomic_ref is_used(home.is_used);
+    if (home.shards.space == cell.address.home && !is_used.load()) is_used.store(true);
+  }
   Bucket& bucket = bucket_of(cell.address);
   for (Cell* first = bucket.load();;) {
     if (Cell* const earlier = find_from(first, cell.address)) return *earlier;

@@ -4,8 +4,6 @@
 // It lies in the domain's heap, so any thread of any node may use it.
 #pragma once
 
-#include <functional>
-
 #include "runtime/domain/thread_context.hpp"
 #include "runtime/promise/homes.hpp"
 
@@ -16,7 +14,12 @@ class RestoredCells {
   static RestoredCells& create(ThreadContext& context, std::span<const Shards> homes);
   // Call it once, before the first cell is sought. More cells than that only take longer to find.
   void expect(ThreadContext& context, std::size_t count);
-  // Gives up the reference that it has to each of its cells.
+  // The last calls. The first gives up the reference that it has to each cell of one run, and a thread may
+  // take each run.
+  [[nodiscard]] std::size_t runs() const {
+    return (buckets_.size() + buckets_each_run - 1) / buckets_each_run;
+  }
+  void release(ThreadContext& context, std::size_t run) const;
   void destroy(ThreadContext& context);
 
   // These two find or make the cell, and return it with a reference. One that the first makes is linked, and
@@ -26,10 +29,15 @@ class RestoredCells {
   Cell& resolve_live(ThreadContext& context, const Address& address);
   // Keeps the homes that resolve() has made, and that are still in use.
   void keep_linked(ThreadContext& context);
-  void each(const std::function<void(Cell&)>& visit) const;
+  [[nodiscard]] bool keeps_any_of(Space space) const;
 
  private:
   using Bucket = std::atomic<Cell*>;
+  struct Home {
+    Shards shards;
+    bool is_used = false;  // a cell of its space is kept
+  };
+  static constexpr std::size_t buckets_each_run = 8192;
 
   [[nodiscard]] bool is_home(const Address& address) const;
   [[nodiscard]] Bucket& bucket_of(const Address& address) const {
@@ -39,7 +47,7 @@ class RestoredCells {
   // Returns the cell that is kept for its address, which is another if one came first.
   Cell& keep(Cell& cell);
 
-  SharedVector<Shards> homes_;
+  SharedVector<Home> homes_;
   std::span<Bucket> buckets_;
 };
 
