@@ -86,12 +86,13 @@ def lose_machines(cluster: Cluster, options: argparse.Namespace) -> None:
     for loss in range(1, options.losses + 1):
         live = [machine for machine in cluster.machines if machine.keeper]
         others = [machine for machine in live if machine is not spared]
+        others = [machine for machine in others if any(machine.folder.glob("work/job.*/launch-*"))] or others
         victim = draw.choice([each for each in others if options.heirs or not has_last_copy(each, live)] or others)
         if options.silent:
             victim.set_link("down")
         victim.kill()
-        if options.returns:
-            threading.Timer(options.returns, cluster.restart, [victim]).start()
+        if options.replaces:
+            cluster.add_machine()
         time.sleep(max(0.0, began + loss * options.period - time.monotonic()))
 
 
@@ -142,7 +143,7 @@ def main() -> None:
     parser.add_argument("--period", type=float, default=5, help="seconds between losses")
     parser.add_argument("--heirs", action="store_true", help="a loss may take the last copy of a part")
     parser.add_argument("--silent", action="store_true", help="a lost machine does not even reset connections")
-    parser.add_argument("--returns", type=float, default=0, help="seconds until a lost machine does; 0 for never")
+    parser.add_argument("--replaces", action="store_true", help="a new machine starts at each loss")
     parser.add_argument("--calm", type=float, default=0, help="seconds to go on after the last period")
     parser.add_argument("--interval-ms", type=int, default=0, help="between cuts, in place of the runtime's choice")
     parser.add_argument("--seed", type=int, default=1, help="chooses the victims")
