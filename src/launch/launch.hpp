@@ -56,8 +56,8 @@
 //   returned     {}                   from domain 0, as the reply to `return`: main() goes on
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
-//   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin.
-//                It may give the job's `seconds_between_losses`.
+//   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin
+//   outlook      {seconds_between_losses, bookkeeping_seconds}  to domain 0; see cut_policy.hpp
 //   abandoned    {epoch}  to domain 0: it will not commit, and the next may begin
 //   pause        {}       start no more tasks; and in domain 0, cut as soon as the last checkpoint is settled
 //   go_on        {}       the pause is over

@@ -234,11 +234,13 @@ void Attempt::follow(const Signal& signal) {
   if (signal.committed != before.committed) committed_at_ = now();
   if (!domains_.empty() && domains_.front().slot.domain == 0 && domains_.front().process) {
     const DomainProcess& root = *domains_.front().process;
-    if (signal.committed != before.committed && signal.committed.attempt == order_.attempt) {
-      root.send({{"type", "committed"},
-                 {"epoch", signal.committed.epoch},
-                 {"seconds_between_losses", signal.seconds_between_losses}});
+    if (signal.started != before.started || signal.seconds_between_losses != before.seconds_between_losses) {
+      root.send({{"type", "outlook"},
+                 {"seconds_between_losses", signal.seconds_between_losses},
+                 {"bookkeeping_seconds", bookkeeping_seconds(order_.submission, *prepared_)}});
     }
+    if (signal.committed != before.committed && signal.committed.attempt == order_.attempt)
+      root.send({{"type", "committed"}, {"epoch", signal.committed.epoch}});
     if (signal.abandoned_epoch != before.abandoned_epoch) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }

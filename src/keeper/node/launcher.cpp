@@ -46,20 +46,23 @@ void open_listeners(const Machine& machine, Prepared& prepared) {
   }
 }
 
+// What an audit reads, with the name of each.
+std::vector<std::pair<std::string, Blob>> audited(const Submission& submission, const Prepared& prepared,
+                                                  Occasion occasion) {
+  std::vector<std::pair<std::string, Blob>> blobs{{submission.command.front(), submission.program}};
+  // Nodes check their inputs as they read them, except for standard input.
+  if (occasion == Occasion::failure || submission.inputs.contains(launch::standard_input) ||
+      submission.inputs.contains(beginning_of_input))
+    blobs.insert(blobs.end(), submission.inputs.begin(), submission.inputs.end());
+  std::erase_if(blobs, [&](const auto& each) { return !prepared.obtained.contains(each.second.hash); });
+  return blobs;
+}
+
 // The name of the first that is not what the nodes were given, or "". Throws std::system_error.
 std::string first_damaged(BlobStore& blobs, const Submission& submission, const Prepared& prepared,
                           Occasion occasion) {
-  const auto is_intact = [&](const Blob& blob) {
-    const auto obtained = prepared.obtained.find(blob.hash);
-    return obtained == prepared.obtained.end() || blobs.is_intact(blob, obtained->second);
-  };
-  if (!is_intact(submission.program)) return submission.command.front();
-  // Nodes check their inputs as they read them, except for standard input.
-  if (occasion != Occasion::failure && !submission.inputs.contains(launch::standard_input) &&
-      !submission.inputs.contains(beginning_of_input))
-    return "";
-  for (const auto& [name, blob] : submission.inputs) {
-    if (!is_intact(blob)) return name;
+  for (const auto& [name, blob] : audited(submission, prepared, occasion)) {
+    if (!blobs.is_intact(blob, prepared.obtained.at(blob.hash))) return name;
   }
   return "";
 }
@@ -167,6 +170,15 @@ Verdict audit_files(Machine& machine, const Submission& submission, const Prepar
         return {Trouble::damaged, fmt::format("its copies could not be checked: {}", error.what())};
     }
   }
+}
+
+// See journal/cheap-cuts.md.
+double bookkeeping_seconds(const Submission& submission, const Prepared& prepared) {
+  constexpr double seconds_each_audited_byte = 0.2e-9;
+  double seconds = 4e-3;
+  for (const auto& [name, blob] : audited(submission, prepared, Occasion::checkpoint))
+    seconds += static_cast<double>(blob.bytes) * seconds_each_audited_byte;
+  return seconds;
 }
 
 Verdict take_segments(Machine& machine, Prepared& prepared) {

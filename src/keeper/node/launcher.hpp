@@ -49,6 +49,9 @@ enum class Occasion { checkpoint, result, failure };
 [[nodiscard]] Verdict audit_files(Machine& machine, const Submission& submission, const Prepared& prepared,
                                   Occasion occasion);
 
+// About how much CPU a cut with no bytes takes from a keeper.
+[[nodiscard]] double bookkeeping_seconds(const Submission& submission, const Prepared& prepared);
+
 // Moves the segments that the nodes have written into the cache. Gives Trouble::unfit if that fails.
 [[nodiscard]] Verdict take_segments(Machine& machine, Prepared& prepared);
 

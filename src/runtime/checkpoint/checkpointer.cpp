@@ -1,9 +1,6 @@
 #include "runtime/checkpoint/checkpointer.hpp"
 
-#include <cmath>
-
 #include "base/plant.hpp"
-#include "base/seconds.hpp"
 #include "launch/copies.hpp"
 #include "runtime/checkpoint/saver.hpp"
 #include "runtime/place/move_cost.hpp"
@@ -15,30 +12,10 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// From one cut to the next, unless the commit takes longer. A failure repeats half of this, and the time that
-// the commit took.
-constexpr milliseconds shortest_interval{700};
-constexpr milliseconds longest_interval{20000};
-// A cut wakes every worker. If cuts came faster than those fall asleep, no stall would ever be found.
-constexpr milliseconds rest_after_idle_cut{100};
-// A job that ends this soon pays for no checkpoint.
-constexpr milliseconds first_interval{2000};
-// What a longer interval would save may take one part in this many of the cores' time. That is the scan,
-// and the bytes that soon die: those that last are written once, whatever the interval.
-constexpr std::int64_t cost_share = 60;
-constexpr std::int64_t lone_cost_share = 120;  // one machine fails less often than one of many does
-// A loss strikes only one of a job's groups. With this much more for each group beyond a few, a job that
-// loses a machine every 10 s repeats a fortieth of its work. The limit is what a loss near its end may add.
-constexpr milliseconds interval_for_each_group{500};
-constexpr std::uint32_t few_groups = 16;
-constexpr milliseconds longest_group_interval{60000};
-constexpr double least_busy_share = 0.25;
 // A task that ends this soon is waited for, so that its work is kept. One that has had effects must repeat
 // them exactly if it is saved, so it gets longer.
 constexpr milliseconds wait_for_tasks{250};
 constexpr milliseconds wait_for_begun_tasks{1000};
-// A job that follows the quiet machines waits for a chain, which a checkpoint delays however idle they are.
-constexpr double seated_paid_share = 0.5;
 // A cut that keeps one part in this many of the budget may hold running tasks up for this long.
 constexpr std::size_t hindering_share = 8;
 constexpr milliseconds longest_hindrance{1000};
@@ -200,17 +177,13 @@ void Checkpointer::save(bool wanted) {
   });
 }
 
-// The share of a checkpoint's work that the job pays for. That work takes a core from a task only while all
-// are busy, and the delay matters only as far as the job is short of cores, so the busy share counts twice.
-// It never falls to nothing, since the copies still share the network.
-double Checkpointer::paid_share() const {
+Duration Checkpointer::price_of(Duration work) const {
   const Domain& domain = domain_;
-  if (domain.alone()) return 1;
-  if (domain.bindings.has_seats()) return seated_paid_share;
   const double busy_workers =
       1.0 * domain.scheduler.workers() * domain.peer_loads.busy.load(std::memory_order_relaxed);
-  const double busy = std::clamp(busy_workers / domain.cores(), least_busy_share, 1.0);
-  return busy * busy;
+  const double paid =
+      domain.alone() ? 1 : cut_policy.paid_share(busy_workers / domain.cores(), domain.bindings.has_seats());
+  return std::chrono::duration_cast<Duration>(work * paid / domain.cores());
 }
 
 std::optional<Answer> Checkpointer::when_saved() {
@@ -220,9 +193,8 @@ std::optional<Answer> Checkpointer::when_saved() {
   if (outcome_.part.is_overtaken) ++lapses_;
   if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);
   if (!outcome_.part.files.empty() && domain_.index != 0) host_.saved(epoch_, outcome_.part);
-  const auto each_core = std::chrono::duration_cast<Duration>(outcome_.cost * paid_share() / domain_.cores());
-  const auto cost =
-      static_cast<std::uint64_t>(std::min<Duration>(each_core, longest_interval) / microseconds(1));
+  const auto cost = static_cast<std::uint64_t>(
+      std::min<Duration>(price_of(outcome_.cost), cut_policy.longest_interval) / microseconds(1));
   return Answer{.sums = {cost, cost * cost}, .libraries = outcome_.libraries};
 }
 
@@ -231,21 +203,22 @@ void Checkpointer::start() {
   if (domain_.attempt.checkpoints && domain_.index == 0) schedule();
 }
 
-Duration Checkpointer::priced_interval() const {
-  const Duration thrifty = last_cost_ * (domain_.alone() ? lone_cost_share : cost_share);
-  if (seconds_between_losses_ == 0) return thrifty;
-  // With this one, checkpoints cost as much as the work that losses repeat, and the sum is least.
-  const double cost = std::chrono::duration<double>(last_cost_).count();
-  return std::min(thrifty, to_duration(std::sqrt(2 * cost * seconds_between_losses_)));
+void Checkpointer::expect(const CutOutlook& outlook) {
+  outlook_ = outlook;
+  // It may come before start(), or just after.
+  if (next_ != Instant::max() && !fixed_interval_) schedule();
 }
 
 void Checkpointer::schedule() {
   if (!wave_done_ || !committed_) return;
-  const Duration shortest = domain_.attempt.number == 1 && epoch_ == 0 ? first_interval : shortest_interval;
+  const Duration interval =
+      cut_policy.interval({.price = last_cost_,
+                           .seconds_between_losses = outlook_.seconds_between_losses,
+                           .is_alone = domain_.alone(),
+                           .is_jobs_first = domain_.attempt.number == 1 && epoch_ == 0});
   // One that failed may have been short of memory or room, so the job gets a whole interval without one.
   const Instant from = *committed_ && !fixed_interval_ ? cut_at_ : domain_.clock.now();
-  next_ =
-      from + fixed_interval_.value_or(std::clamp<Duration>(priced_interval(), shortest, longest_interval));
+  next_ = from + fixed_interval_.value_or(interval);
 }
 
 void Checkpointer::settled(Epoch epoch, bool committed) {
@@ -285,12 +258,11 @@ Instant Checkpointer::next_cut() const {
   if (final_epoch_ && next_ != Instant::max()) {
     if (*final_epoch_ > epoch_) return {};
     // The last did not do: it failed, or lacks some work. Nothing runs meanwhile.
-    return std::max(std::min(next_, cut_at_ + shortest_interval), not_before_);
+    return std::max(std::min(next_, cut_at_ + cut_policy.shortest_interval), not_before_);
   }
   const std::uint32_t groups =
       domain_.attempt.kind == Attempt::Kind::group && !fixed_interval_ ? domain_.attempt.job_width : 1;
-  const milliseconds least = (groups - std::min(groups, few_groups)) * interval_for_each_group;
-  return std::max({next_, not_before_, cut_at_ + std::min(least, longest_group_interval)});
+  return std::max({next_, not_before_, cut_at_ + cut_policy.least_interval_for(groups)});
 }
 
 Instant Checkpointer::next_deadline() const {
@@ -339,7 +311,7 @@ void Checkpointer::drain() {
     if (drained.sums[sent] != drained.sums[landed] && !planted<"set-still-queued">) return drain();
     if (std::exchange(work_at_cut_, drained.sums[work_done]) == drained.sums[work_done] &&
         drained.sums[at_work] == 0)
-      not_before_ = std::max(not_before_, domain_.clock.now() + rest_after_idle_cut);
+      not_before_ = std::max(not_before_, domain_.clock.now() + cut_policy.rest_after_idle_cut);
     const bool wanted = drained.sums[unsavable] == 0;
     if (!wanted) committed_ = false;
     waves_.ask(Inquiry::save, {wanted ? 1U : 0U}, [this](const Answer& saved) {
@@ -348,7 +320,8 @@ void Checkpointer::drain() {
       // The checkpoint cannot commit without this part.
       if (!outcome_.part.files.empty()) host_.saved(epoch_, outcome_.part);
       // The mean is weighted by cost, so that idle machines do not make the busy ones save often.
-      last_cost_ = microseconds(saved.sums[squared_costs] / std::max<std::uint64_t>(saved.sums[costs], 1));
+      last_cost_ = microseconds(saved.sums[squared_costs] / std::max<std::uint64_t>(saved.sums[costs], 1)) +
+                   price_of(outlook_.bookkeeping);
       wave_done_ = true;
       schedule();
     });

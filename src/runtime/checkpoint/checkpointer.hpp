@@ -12,6 +12,7 @@
 #pragma once
 
 #include "runtime/checkpoint/archive.hpp"
+#include "runtime/checkpoint/cut_policy.hpp"
 #include "runtime/job/conductor.hpp"
 #include "runtime/job/host.hpp"
 #include "runtime/job/waves.hpp"
@@ -38,8 +39,7 @@ class Checkpointer final : public Checkpoints {
   // For domain 0.
   void start();
   void put_off(Instant until) override { not_before_ = until; }
-  // 0 means that the job has lost no machine.
-  void expect_losses(double seconds_between) { seconds_between_losses_ = seconds_between; }
+  void expect(const CutOutlook& outlook);
   void settled(Epoch epoch, bool committed);
   void tend(Instant now);
   [[nodiscard]] Instant next_deadline() const;
@@ -70,10 +70,10 @@ class Checkpointer final : public Checkpoints {
   void save(bool wanted);
   Outcome write_part(bool wanted, Manifest manifest);
   [[nodiscard]] Duration cost_of_keeping(std::uint64_t bytes, Duration writing) const;
-  [[nodiscard]] double paid_share() const;
+  // What the job pays for that work, on each core.
+  [[nodiscard]] Duration price_of(Duration work) const;
   std::optional<Answer> when_saved();
   void drain();
-  [[nodiscard]] Duration priced_interval() const;
   void schedule();
 
   Domain& domain_;
@@ -108,7 +108,7 @@ class Checkpointer final : public Checkpoints {
   Instant not_before_;
   Instant cut_at_;
   Duration last_cost_{};
-  double seconds_between_losses_ = 0;
+  CutOutlook outlook_;
   std::uint64_t work_at_cut_ = 0;
   bool wave_done_ = true;
   std::optional<bool> committed_ = true;

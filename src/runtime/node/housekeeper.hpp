@@ -45,7 +45,7 @@ class Housekeeper {
   // Says what this domain is doing, or waiting for.
   [[nodiscard]] std::string explain() const;
   // For domain 0: the keeper's word on the checkpoint that it was last offered.
-  void expect_losses(double seconds_between) { checkpointer_.expect_losses(seconds_between); }
+  void expect(const CutOutlook& outlook) { checkpointer_.expect(outlook); }
   void checkpoint_settled(Epoch epoch, bool committed) { checkpointer_.settled(epoch, committed); }
   // As in Checkpointer. Requires: every domain has been restored.
   Epoch pause(bool paused) { return checkpointer_.pause(paused); }

@@ -172,9 +172,12 @@ void ProcessHost::obey(const nlohmann::json& order) {
   const std::string type = order.at("type");
   if (type == "committed" || type == "abandoned") {
     threads_->with_housekeeper([&](Housekeeper& housekeeper) {
-      housekeeper.expect_losses(order.value("seconds_between_losses", 0.0));
       housekeeper.checkpoint_settled(order.at("epoch"), type == "committed");
     });
+  } else if (type == "outlook") {
+    const CutOutlook outlook{order.at("seconds_between_losses"),
+                             to_duration(order.at("bookkeeping_seconds"))};
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.expect(outlook); });
   } else if (type == "pause" || type == "go_on") {
     Epoch epoch = 0;
     threads_->with_housekeeper([&](Housekeeper& housekeeper) { epoch = housekeeper.pause(type == "pause"); });

@@ -10,3 +10,4 @@ troth_test(standstill_test SOURCES standstill_test.cpp LIBRARIES troth::troth tr
 troth_test(prefaulter_test SOURCES prefaulter_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(link_index_test SOURCES link_index_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(core_map_test SOURCES core_map_test.cpp LIBRARIES troth::troth troth_memory troth_security)
+troth_test(cut_policy_test SOURCES cut_policy_test.cpp)

@@ -85,9 +85,10 @@ std::string CurrentAttempt::await_started() {
   return "starting the nodes of " + late;
 }
 
-void CurrentAttempt::note_started(std::string identity) {
+void CurrentAttempt::note_started(std::string identity, double seconds_between_losses) {
   identity_ = std::move(identity);
   signal_.started = true;
+  signal_.seconds_between_losses = seconds_between_losses;
   publish_signal();
 }
 

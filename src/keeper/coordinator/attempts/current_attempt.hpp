@@ -45,7 +45,7 @@ class CurrentAttempt {
   [[nodiscard]] std::string await_prepared();
   void lay_out(const Layout& layout, double checkpoint_seconds);
   [[nodiscard]] std::string await_started();
-  void note_started(std::string identity);
+  void note_started(std::string identity, double seconds_between_losses);
   // Returns how many tasks it has restored, once every domain has resumed.
   [[nodiscard]] std::optional<std::uint64_t> note_running();
 

@@ -321,7 +321,7 @@ bool Job::check_identities() {
     save();  // the next coordinator must know that the program can start
   }
   bench(placement_.faults().note_start());
-  current_->note_started(identity);
+  current_->note_started(identity, seconds_between_losses(record_.history, unix_seconds()));
   return true;
 }
 
