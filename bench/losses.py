@@ -20,7 +20,7 @@ from compare import BUILD, print_table
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools/chaos"))
 
-from cluster import Cluster, Shape, eventually  # noqa: E402
+from cluster import Cluster, Shape, eventually, remarks  # noqa: E402
 from machine import Machine, Site, shell  # noqa: E402
 from main import NAMESPACES  # noqa: E402
 from record import Json, Record  # noqa: E402
@@ -127,6 +127,8 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> None:
     print_table(rows)
     cuts = after["checkpoints"] - before["checkpoints"]
     print(f"{cuts} commits in {time.monotonic() - began:.1f} s; tasks went from {before['tasks']} to {after['tasks']}")
+    if after["state"] != "running" or remarks(after):
+        print(after["state"], after.get("error") or remarks(after))
     if not options.losses:
         print(f"keepers used {cpu:.2f} s of CPU, {1000 * cpu / max(cuts, 1) / options.machines:.1f} ms a machine a cut")
 

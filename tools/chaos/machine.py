@@ -64,7 +64,7 @@ class Site:
     def make_bridge(self) -> None:
         commands = [
             "link set lo up",
-            "link add name hub up type bridge",
+            "link add name hub address 02:00:00:00:00:fe up type bridge",  # or a new port could change it
             f"addr add {self.address(254)}/24 dev hub",
         ]
         shell("ip", "-batch", "-", text="\n".join(commands))
