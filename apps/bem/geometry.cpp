@@ -67,6 +67,7 @@ Geometry join_cells(const Clusters& clusters, const std::vector<Cells>& pieces, 
   Geometry geometry = allocate(clusters.order.size(), std::move(ordered));
   for (std::size_t piece = 0; piece < pieces.size(); ++piece)
     store(pieces[piece].span(), piece * cells_per_task, geometry);
+  geometry.reach = typical_reach(geometry.layer(0));
   return geometry;
 }
 
@@ -100,6 +101,7 @@ troth::future<Geometry> start_geometry(const troth::future<Clusters>& clusters, 
 Geometry Geometry::of(std::span<const Cell> cells, Triangles triangles) {
   Geometry geometry = allocate(cells.size(), std::move(triangles));
   store(cells, 0, geometry);
+  geometry.reach = typical_reach(geometry.layer(0));
   return geometry;
 }
 
@@ -116,6 +118,41 @@ Geometry Geometry::former() const {
   for (std::size_t row = 0; row < corners.size(); ++row)
     store(std::array{former_cell(corners[row])}, row, geometry);
   return geometry;
+}
+
+Geometry Geometry::widened() const {
+  Geometry geometry = *this;
+  if (reach != Reach::wide) return geometry;
+  geometry.reach = Reach::widened;
+  geometry.squared_reach = troth::buffer<double>(squared_reach.size());
+  std::ranges::transform(squared_reach, geometry.squared_reach.mutable_data(),
+                         [](double square) { return widening * square; });
+  return geometry;
+}
+
+hmatrix::Boxes Geometry::supports(const hmatrix::Tree& tree, const hmatrix::Boxes& boxes) const {
+  if (reach != Reach::wide) return boxes;
+  hmatrix::Boxes result = hmatrix::to_buffer(boxes.span());
+  hmatrix::Box* const grown = result.mutable_data();
+  const std::size_t first_leaf = hmatrix::Cluster{tree.leaf_level, 0}.slot();
+  for (std::size_t slot = tree.clusters(); slot-- > 0;) {
+    const auto hold = [&box = grown[slot]](const Point& point) {
+      for (std::size_t axis = 0; axis < 3; ++axis) {
+        box.low[axis] = std::min(box.low[axis], point[axis]);
+        box.high[axis] = std::max(box.high[axis], point[axis]);
+      }
+    };
+    if (slot < first_leaf) {
+      for (const hmatrix::Box& child : std::span(grown + 2 * slot + 1, 2))
+        std::ranges::for_each(std::array{child.low, child.high}, hold);
+      continue;
+    }
+    const Range rows = tree.range({tree.leaf_level, static_cast<std::uint32_t>(slot - first_leaf)});
+    for (std::uint32_t row = rows.begin; row < rows.end; ++row) {
+      if (squared_reach[row] != 0) std::ranges::for_each(corners[row], hold);  // A disc has none.
+    }
+  }
+  return result;
 }
 
 Surface seafloor_surface(const hmatrix::Tree& tree) { return mesh_surface(tree, {}); }

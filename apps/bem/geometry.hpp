@@ -17,6 +17,7 @@ struct Geometry {
   troth::buffer<double> x, y, z, diagonal, squared_reach, area;
   troth::buffer<Corners> corners;  // Empty for the built-in seafloor, as are squared_reach and remainders.
   std::array<troth::buffer<double>, 3> remainders;
+  Reach reach = Reach::narrow;
 
   // `triangles` has one for each cell, or none.
   static Geometry of(std::span<const Cell> cells, troth::buffer<Corners> triangles);
@@ -36,11 +37,17 @@ struct Geometry {
             squared_reach.span(),
             {remainders[0].span(), remainders[1].span(), remainders[2].span()},
             corners.span(),
-            wavenumber};
+            wavenumber,
+            reach};
   }
   [[nodiscard]] std::uint64_t checksum(std::uint64_t seed) const;
   // With the cells of former_cell().
   [[nodiscard]] Geometry former() const;
+  // See `widening`. A narrow reach stays as it is.
+  [[nodiscard]] Geometry widened() const;
+  // `boxes` are those of the clusters' centres. With a wide reach the result holds their whole triangles,
+  // since a long one passes among centres that are far from its own.
+  [[nodiscard]] hmatrix::Boxes supports(const hmatrix::Tree& tree, const hmatrix::Boxes& boxes) const;
 };
 
 // The single-layer operator as a hmatrix::Operator. The unknowns are charges, and errors are those of
@@ -66,6 +73,10 @@ struct Layer {
     return geometry.checksum(std::bit_cast<std::uint64_t>(wavenumber));
   }
   [[nodiscard]] Layer<T, Integrals::former> former() const { return {geometry.former(), wavenumber}; }
+  [[nodiscard]] Layer stand_in() const { return {geometry.widened(), wavenumber}; }
+  [[nodiscard]] hmatrix::Boxes stand_in_boxes(const hmatrix::Tree& tree, const hmatrix::Boxes& boxes) const {
+    return geometry.supports(tree, boxes);
+  }
 };
 
 struct Surface {

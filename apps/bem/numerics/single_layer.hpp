@@ -44,13 +44,23 @@ Cell triangle_cell(const Corners& triangle);
 // A cell known only by its centre and area, which acts on itself as a disc would and has no reach.
 Cell disc_cell(const Point& centre, double area);
 
+// A `wide` reach holds hundreds of cells, as where soundings lie along lines. `widened` is for a stand-in.
+enum class Reach : std::uint8_t { narrow, wide, widened };
+
 // One entry for each cell in each array. Those from squared_reach on are empty if no cell has any reach.
 struct SingleLayer {
   std::span<const double> x, y, z, diagonal, area, squared_reach;
   std::array<std::span<const double>, 3> remainders;
   std::span<const Corners> corners;
   double wavenumber = 0;
+  Reach reach = Reach::narrow;
 };
+
+Reach typical_reach(const SingleLayer& layer);
+
+// Entries jump by up to 1% at the edge of a reach. If that is wide, the edge runs through large blocks and
+// gives them nearly full rank. With the squared reaches times this, the jump is 1e-5.
+inline constexpr double widening = 1024;
 
 // Entry (target, source) for a target anywhere, as a receiver is.
 Complex potential_at(const SingleLayer& layer, const Point& target, Index source);
@@ -77,6 +87,7 @@ class OperatorBlock final : public Entries<T> {
 
   void evaluate(Index row, Index column, Direction direction, View<T> out) const override;
   [[nodiscard]] std::vector<typename Entries<T>::Line> rough_lines() const override;
+  [[nodiscard]] bool is_quicker_in_full() const override;
 
  private:
   SingleLayer layer_;

@@ -50,6 +50,8 @@ class Entries {
     Index index;
   };
   [[nodiscard]] virtual std::vector<Line> rough_lines() const { return {}; }
+  // Whether one product costs less from every entry than from crosses, although the block is far.
+  [[nodiscard]] virtual bool is_quicker_in_full() const { return false; }
 
  private:
   static constexpr Index tile_rows = 256;

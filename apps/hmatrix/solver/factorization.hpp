@@ -59,16 +59,33 @@ struct Factorization {
   }
 };
 
+// An operator's stand_in() is a matrix close to it that compresses better, in the blocks that its
+// stand_in_boxes() call far. Like sampling, that is a guess for the first factors, which no check shares.
+template <class Op>
+inline constexpr bool has_stand_in = requires(const Op& op) { op.stand_in(); };
+
 template <Operator Op>
 typename Policy<Op>::Problem problem_of(const Op& op, double tolerance, bool smooth) {
+  if constexpr (has_stand_in<Op>) {
+    if (smooth) return {op.stand_in(), tolerance, Check::sample};
+  }
   return {op, tolerance, smooth ? Check::sample : Check::every_entry};
+}
+
+template <Operator Op>
+Boxes boxes_of_stand_in(const Op& op, const Tree& tree, const Boxes& boxes) {
+  return op.stand_in_boxes(tree, boxes);
 }
 
 template <Operator Op>
 Factorization<Op> factor(const Hierarchy<Op>& matrix, Accuracy accuracy) {
   Factorization<Op> lu{matrix, accuracy, {}};
+  troth::future<Boxes> boxes = matrix.boxes;
+  if constexpr (has_stand_in<Op>) {
+    if (matrix.smooth) boxes = troth::spawn<boxes_of_stand_in<Op>>(matrix.op, matrix.layout.tree, boxes);
+  }
   lu.factors = factorize(System<Policy<Op>>{
-      lu.plan(), troth::spawn<problem_of<Op>>(matrix.op, accuracy.tolerance, matrix.smooth), matrix.boxes});
+      lu.plan(), troth::spawn<problem_of<Op>>(matrix.op, accuracy.tolerance, matrix.smooth), boxes});
   return lu;
 }
 

@@ -107,7 +107,11 @@ class OperatorProduct {
       const auto entries = op.entries(tile.block);
       const View<const T> x = operands[tile.cluster].view().row_range(tile.column, entries.columns());
       const View<T> y = result.edit().row_range(tile.row, entries.rows());
-      if (tile.far) {
+      if (tile.far && entries.is_quicker_in_full()) {
+        entries.for_each_tile([&](Index i, Index j, View<T> part) {
+          multiply(y.row_range(i, part.rows), part, x.row_range(j, part.columns), Store::add);
+        });
+      } else if (tile.far) {
         CrossApproximation<T>(entries, tolerance).add_product(y, x);
       } else {
         const Scratch<T> leaf(y.rows, x.rows);
@@ -125,6 +129,15 @@ class OperatorProduct {
     auto operand = operands.begin();
     for (const Cluster cluster : columns) {
       const auto entries = op.entries({rows, tree.range(cluster)});
+      if (entries.is_quicker_in_full()) {
+        for (Range rest = tree.range(cluster); rest.size() != 0; ++operand) {
+          for (Index i = 0; i < operand->rows; ++i) {
+            sources.columns.push_back(rest.begin++);
+            for (Index j = 0; j < operand->columns; ++j) sources.strengths.push_back((*operand)(i, j));
+          }
+        }
+        continue;
+      }
       const CrossApproximation<T> cross(entries, tolerance);
       const Scratch<T> projection(operands.front().columns, cross.rank());
       const Scratch<T> share(projection.rows, projection.columns);

@@ -4,6 +4,7 @@
 #include <boost/multiprecision/cpp_bin_float.hpp>
 #include <random>
 
+#include "bem/numerics/needles.hpp"
 #include "bem/numerics/single_layer.hpp"
 
 namespace bem {
@@ -89,6 +90,61 @@ TEST(Triangle, ItsPotentialKeepsItsDigitsAtEveryAspectDistanceOffsetAndSize) {
   }
 }
 
+// From the closest that any rule takes to the edge of the reach, and in every direction. The worst for
+// Gauss's rule is in line with the short side.
+TEST(Needles, TheirMeansKeepThirteenDigitsAtEveryAspectDistanceOffsetAndSize) {
+  std::mt19937_64 random(3);
+  const auto between = [&](double low, double high) {
+    return std::uniform_real_distribution(low, high)(random);
+  };
+  double worst = 0;
+  int given = 0;
+  constexpr int trials = 440;
+  for (int trial = 0; trial < trials; ++trial) {
+    const double size = std::pow(10, trial % 3 == 0 ? between(-29, 11) : 0);
+    const double side = std::pow(10, trial % 2 == 0 ? between(-4, 0) : between(-10, 0));
+    const double offset = std::min(std::pow(10, between(-2, 12)), 1e12 * side);
+    const double turn = trial % 5 == 0 ? 0 : between(0, 6);
+    const auto place = [&](double x, double y, double z) {
+      const double turned = x * std::sin(turn) + y * std::cos(turn);
+      return Point{size * (offset + x * std::cos(turn) - y * std::sin(turn)),
+                   size * (offset + turned * std::cos(turn) - z * std::sin(turn)),
+                   size * (turned * std::sin(turn) + z * std::cos(turn))};
+    };
+    // The short side is across the triangle, or nearly along it.
+    const double slant = trial % 7 == 0 ? std::pow(10, between(-3, 0)) : between(0.3, 2.8);
+    const auto on_side = [&](double at) {
+      return place(1 + at * side * std::cos(slant), at * side * std::sin(slant), 0);
+    };
+    Corners triangle{place(0, 0, 0), on_side(-0.5), on_side(0.5)};
+    std::ranges::shuffle(triangle, random);
+    SCOPED_TRACE(testing::Message() << "trial " << trial << ", short side " << side);
+    Needles needles(triangle);
+    for (const double least : {1.8 * side, 7.6 * side, 66 * side, 1041 * side, 0x1p-9, between(0, 2.3)}) {
+      const double gap = std::min(least * between(1, 1.02), 2.3);
+      const double way = between(0, 7);
+      const std::array points{on_side(gap / side),
+                              place(between(0, 1), gap * std::cos(way), gap * std::sin(way)),
+                              place(1 + gap * std::abs(std::cos(way)), gap * std::sin(way), 0),
+                              place(-gap * std::abs(std::cos(way)), 0, gap * std::sin(way))};
+      const auto axis = [&](std::size_t k) {
+        return Four{points[0][k], points[1][k], points[2][k], points[3][k]};
+      };
+      const Four means = needles.means({axis(0), axis(1), axis(2)}, {}, ~Lanes{});
+      for (int lane = 0; lane < 4; ++lane) {
+        EXPECT_EQ(means[lane], Needles(triangle).means(Arrows::to(points[lane]), {}, ~Lanes{})[0]);
+        if (means[lane] == 0) continue;
+        ++given;
+        const double error = std::abs(means[lane] / exact_mean(triangle, widened(points[lane])) - 1);
+        EXPECT_LT(error, 1e-13) << "gap " << gap << ", lane " << lane;
+        worst = std::max(worst, error);
+      }
+    }
+  }
+  EXPECT_GT(given, trials * 12);
+  RecordProperty("error", testing::PrintToString(worst));
+}
+
 // By the reach and the far rule.
 Complex exact_entry(const Corners& triangle, const Triple& point, double wavenumber) {
   const Triple centre = exact_centre(triangle);
@@ -105,7 +161,7 @@ Complex exact_entry(const Corners& triangle, const Triple& point, double wavenum
 }
 
 // The largest relative error of any entry, and of any cell's potential at another's corner.
-double worst_error(const std::vector<Corners>& mesh, double wavenumber) {
+double worst_error(const std::vector<Corners>& mesh, double wavenumber, Reach typical = Reach::narrow) {
   std::array<std::vector<double>, 9> of;
   for (const Corners& triangle : mesh) {
     const auto [at, area, diagonal, reach, rest] = triangle_cell(triangle);
@@ -113,10 +169,21 @@ double worst_error(const std::vector<Corners>& mesh, double wavenumber) {
     for (const double each : {at[0], at[1], at[2], diagonal, area, reach, rest[0], rest[1], rest[2]})
       list++->push_back(each);
   }
-  const SingleLayer layer{of[0], of[1], of[2], of[3], of[4], of[5], {of[6], of[7], of[8]}, mesh, wavenumber};
+  const SingleLayer layer{of[0], of[1],      of[2],  of[3], of[4], of[5], {of[6], of[7], of[8]},
+                          mesh,  wavenumber, typical};
   const Index cells = std::ssize(mesh);
   std::vector<Complex> entries(mesh.size() * mesh.size());
   OperatorBlock<Complex>(layer, {0, cells}, {0, cells}).evaluate_all({entries.data(), cells, cells});
+  // An entry has the same bits along any line.
+  std::vector<Complex> line(mesh.size());
+  for (Index first = 0; first < cells; ++first) {
+    for (const Direction direction : {Direction::across, Direction::diagonal}) {
+      OperatorBlock<Complex>(layer, {0, cells}, {0, cells})
+          .evaluate(first, 0, direction, {line.data(), cells - first, 1});
+      for (Index n = 0; n < cells - first; ++n)
+        EXPECT_EQ(line[n], entries[first + (direction == Direction::diagonal ? n : 0) + n * cells]);
+    }
+  }
   double worst = 0;
   for (Index n = 0; n < cells * cells; ++n) {
     const Corners& target = mesh[n % cells];
@@ -127,6 +194,24 @@ double worst_error(const std::vector<Corners>& mesh, double wavenumber) {
       worst = std::isnan(std::abs(ratio)) ? INFINITY : std::max(worst, std::abs(ratio - 1.0));
   }
   return worst;
+}
+
+TEST(Needles, AMeshOfThemHasExactEntries) {
+  std::mt19937_64 random(4);
+  std::uniform_real_distribution<double> part(0, 1);
+  for (const double ping : {0.2, 1e-2, 1e-3, 1e-5, 1e-8}) {
+    std::vector<Corners> mesh;
+    for (int cell = 0; cell < 15; ++cell) {
+      const double along = 512'000 + (cell < 4 ? cell * ping : std::pow(ping, 1.2 * part(random) - 0.2));
+      const double line = 6'650'000 + cell % 3;
+      Corners& triangle =
+          mesh.emplace_back(Corners{{{along, line, -5},
+                                     {along + ping, line, -5},
+                                     {along + ping * part(random), line + 1 - cell % 2 * 2, -5.1}}});
+      std::ranges::shuffle(triangle, random);
+    }
+    EXPECT_LT(worst_error(mesh, 0.5, Reach::wide), 1e-13) << ping;
+  }
 }
 
 // Up to where a cell is a few roundings wide, with meshes of 1e-29 m and with those that end at 1e11 m.

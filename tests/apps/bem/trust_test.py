@@ -93,6 +93,33 @@ class Entries(TrustCase):
         self.assert_solves(job, 1e-12)
         self.assert_solves(f"{job} {AS_WAVENUMBERS} 0.5", 1e-12, 0.5)
 
+    def test_soundings_along_lines_get_the_dense_solution_from_factors_of_low_rank(self) -> None:
+        random = np.random.default_rng(3)
+        x, y = np.mgrid[0:100, 0:5].reshape(2, -1) * [[4.0], [60]] + random.uniform(-0.5, 0.5, (2, 500))
+        y += 3 * np.sin(x / 50 + y)
+        np.savetxt(self.folder / "lines.xyz", np.c_[x + 512_000, y + 6_650_000, np.sin(x / 90 + y / 70) - 6], "%.3f")
+        # The edges of the reaches would make it 50.
+        self.assertLess(int(self.assert_solves("lines.xyz", 1e-4)["largest_rank"]), 35)
+        self.assert_solves(f"lines.xyz {METHODS[1]}", 1e-4)
+        self.assert_solves("lines.xyz", 1e-11)
+        self.assert_solves(f"lines.xyz {AS_WAVENUMBERS} 0.02", 1e-7, 0.02)
+        corners = corners_of(meshio.read(self.folder / "solution.vtu"))
+        exact = wide_solve(wide_matrix(corners, exact=True), np.ones(len(corners)))
+        said = float(self.solve("lines.xyz")["quadrature_error"])
+        change = error_of(np.load(self.folder / "solution.npy"), exact, np.sqrt(areas_of(corners)))
+        self.assertAlmostEqual(said / change, 1, delta=0.1)
+
+    def test_products_are_right_where_the_edge_of_a_reach_crosses_blocks_of_many_panels(self) -> None:
+        x, y = np.mgrid[0:200, 0:25].reshape(2, -1) * [[1.0], [20]]
+        x += np.random.default_rng(4).uniform(-0.2, 0.2, len(x))
+        np.savetxt(self.folder / "lines.xyz", np.c_[x + 512_000, y + 6_650_000, np.sin(x / 90 + y / 70) - 6], "%.3f")
+        whole = self.solve("lines.xyz --panel-size 2048")
+        expected = np.load(self.folder / "solution.npy")
+        cut = self.solve("lines.xyz --method patches --patch-size 256")
+        self.assertEqual((cut["method"], cut["quadrature_error"]), ("patches", whole["quadrature_error"]))
+        self.assertLessEqual(int(cut["corrections"]), 2)
+        self.assert_close(np.load(self.folder / "solution.npy"), expected, 1e-4)
+
     def test_factors_that_180993d5_saved_load_and_meet_their_tolerance(self) -> None:
         shutil.copytree(RELEASED, self.folder, dirs_exist_ok=True)
         # It printed these errors. Factors that were misread would be made again, with more digits.
