@@ -417,6 +417,8 @@ void Attempt::on_started(Domain& domain, const Json& message) {
     domain.is_refused = true;
     return complain({Trouble::failed, describe_other_version(order_.submission.command.front())});
   }
+  // A script has started another program. That may be only because the first was killed, so it tries again.
+  if (domain.started) return complain({Trouble::exited, launch::second_run_error});
   domain.started = true;
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);

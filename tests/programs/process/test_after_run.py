@@ -84,6 +84,17 @@ class ExitTest(AfterRunCase):
                 script.chmod(0o755)
                 self.assert_fails(self.begin(program=script), words)
 
+    def test_nor_while_the_first_has_no_result(self) -> None:
+        self.up()
+        script = self.scratch / "script"
+        first = f"{GUEST.with_name('tool_runner')} system 1 'touch begun; exec sleep 1000' &"
+        for end in ("", "kill -9 $!; wait"):
+            with self.subTest(end):
+                lines = ("#!/bin/sh", first, "until rm begun; do sleep 0.01; done", end, f'{GUEST} "$@"')
+                script.write_text("\n".join(lines))
+                script.chmod(0o755)
+                self.assert_fails(self.begin(program=script), SECOND)
+
     def test_main_reads_on_in_the_submitters_input(self) -> None:
         ended = self.execute(BIN / "troth", "run", "--machines", 2, "--workers", 1, "--", GUEST, self.scratch, "reads",
                              text="12\n")
