@@ -61,6 +61,7 @@ A condition on the record's value would be shorter. It was not built, since an e
 ## Clients
 
 A follower keeps the moment of the answer that last gave it files, and sends it with each request. The coordinator refuses one that it has not come through. So a follower outlasts a restart that loses nothing.
+Python also keeps the moment of each `send`. At first it did not, and waited for ever for the answer to a message that the catalog had lost.
 `troth run` has no moment until its job has emitted a file: it has nothing of the lost past, and to fail it would throw away its cluster. Apart from that, each client compares its files with the result's checksums.
 
 ## Checkpoints with no timeline

@@ -51,7 +51,7 @@ class Emitted:
 
 
 class Mail:
-    """One job's. It raises once the catalog has gone back to before `moment`, on which its files so far rest."""
+    """One job's. It raises once the catalog has gone back to before `moment`, on which its letters so far rest."""
 
     def __init__(self, link: Link, job: str) -> None:
         self.moment: dict[str, Any] | None = None
@@ -66,7 +66,7 @@ class Mail:
             stream = io.BytesIO()
             write_content(stream, content, "a message")
             content = stream.getvalue()
-        self._link.call("send", content, job=self._job, name=name)
+        self._note(self._link.call("send", content, job=self._job, name=name, moment=self.moment))
 
     def find(self, name: str, timeout: float | None, raise_ending: Callable[[], object]) -> Emitted:
         """`raise_ending` waits until the job is seen to have ended, and raises unless it is done."""
@@ -84,6 +84,11 @@ class Mail:
         raise_ending()
         self._link.call("check", job=self._job, hashes=hashes)
 
+    def _note(self, moment: dict[str, Any] | None) -> None:
+        """Another thread may have had a later answer."""
+        if moment is not None and (self.moment is None or moment["writes"] >= self.moment["writes"]):
+            self.moment = moment
+
     def _await(self, timeout: float | None, **which: object) -> list[dict[str, Any]]:
         """Returns none only if the job has ended."""
         deadline = time.monotonic() + (float("inf") if timeout is None else timeout)
@@ -94,7 +99,7 @@ class Mail:
             which.update(at_once=is_late, moment=self.moment)
             answer = self._link.call("emitted", seconds=seconds, job=self._job, which=which)
             if self.moment is None or answer["letters"]:
-                self.moment = answer["moment"]
+                self._note(answer["moment"])
             if answer["letters"] or answer["ended"]:
                 return list(answer["letters"])
             if time.monotonic() >= deadline:

@@ -56,9 +56,10 @@ Json Correspondent::ask(const std::string& type, const Addressee& job, Json requ
   return client_.poll(type, request);
 }
 
-void Correspondent::send(const Addressee& job, const std::string& name, std::string_view bytes,
+Json Correspondent::send(const Addressee& job, const std::string& name, std::string_view bytes,
                          Duration patience) {
-  post(job, false, std::array{Outgoing{name, [&](const keeper::Sink& sink) { sink(bytes); }}}, patience);
+  return post(job, false, std::array{Outgoing{name, [&](const keeper::Sink& sink) { sink(bytes); }}},
+              patience);
 }
 
 std::string Correspondent::put_somewhere(const std::string& coordinator,
@@ -74,7 +75,7 @@ std::string Correspondent::put_somewhere(const std::string& coordinator,
   }
 }
 
-void Correspondent::post(const Addressee& job, bool is_emitted, std::span<const Outgoing> letters,
+Json Correspondent::post(const Addressee& job, bool is_emitted, std::span<const Outgoing> letters,
                          Duration patience, const std::string& identity) {
   const auto line_of = [&](const Outgoing& letter) {
     return keeper::letter_line(job.id, job.life, is_emitted, letter.name);
@@ -97,7 +98,7 @@ void Correspondent::post(const Addressee& job, bool is_emitted, std::span<const 
                {"inherited", job.inherits}};
   for (Instant deadline = now() + patience;;) {
     const Json answer = ask("post", job, request);
-    if (answer.contains("kept")) return;
+    if (answer.contains("kept")) return answer.at("moment");
     if (answer.contains("objection")) throw std::runtime_error(answer["objection"].get<std::string>());
     // Every request about a job that is set aside gets its summary.
     if (answer.contains("state")) throw std::runtime_error(fmt::format("job {} has ended", job.id));

@@ -32,10 +32,11 @@ class Correspondent {
   explicit Correspondent(Client& client, std::function<void()> check = {})
       : client_(client), check_(std::move(check)) {}
 
-  // Returns once the message is durable. It gives up after `patience` in which nothing could be copied.
-  void send(const Addressee& job, const std::string& name, std::string_view bytes, Duration patience);
+  // Returns once the message is durable, with the catalog's moment. It gives up after `patience` in which
+  // nothing could be copied.
+  Json send(const Addressee& job, const std::string& name, std::string_view bytes, Duration patience);
   // The same for several of either kind. Files are taken only under the job's `identity`.
-  void post(const Addressee& job, bool is_emitted, std::span<const Outgoing> letters, Duration patience,
+  Json post(const Addressee& job, bool is_emitted, std::span<const Outgoing> letters, Duration patience,
             const std::string& identity = "");
   // The answer to a request for "letters", as in folder/letter.hpp, which are emitted unless it says. While
   // the cluster can decide nothing, it lists none, and has only "again".

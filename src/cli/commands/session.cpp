@@ -187,8 +187,9 @@ class ClientSession {
     const std::string bytes = request.contains("path")
                                   ? read_message(name, request["path"].get<std::string>())
                                   : take_attachment(name, request.at("attached"));
-    mail(options).send(addressee(options), name, bytes, time_to_accept(options));
-    return nullptr;
+    Addressee job = addressee(options);
+    job.moment = request.value("moment", Json());
+    return mail(options).send(job, name, bytes, time_to_accept(options));
   }
 
   std::string take_attachment(const std::string& name, std::uint64_t size) {

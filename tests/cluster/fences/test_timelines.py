@@ -25,6 +25,14 @@ for file in job.emitted():
     file.save("out")
 print(job.result())
 """
+PYTHON_SENDER = """
+import sys, troth
+job = troth.Cluster.join(sys.argv[1]).job(sys.argv[2])
+job.send("in-0", b"monday")
+print("sent", flush=True)
+input()
+job.read("out-0", timeout=10)
+"""
 
 
 class TimelineCase(EnvoyCase):
@@ -56,11 +64,11 @@ class Followers(TimelineCase):
     def follow(self, job: str) -> "subprocess.Popen[str]":
         return self.start("result", "--dir", self.dir, job, "--follow", "--out", "out")
 
-    def follow_in_python(self, job: str) -> "subprocess.Popen[str]":
+    def follow_in_python(self, job: str, script: str = PYTHON_FOLLOWER) -> "subprocess.Popen[str]":
         environment = {**self.environment, "PYTHONPATH": str(PACKAGE), "PATH": f"{BIN}:{os.environ['PATH']}"}
-        command = [sys.executable, "-c", PYTHON_FOLLOWER, self.dir, job]
-        pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        return subprocess.Popen(command, env=environment, cwd=self.scratch, **pipes)
+        command = [sys.executable, "-c", script, self.dir, job]
+        pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        return subprocess.Popen(command, env=environment, cwd=self.scratch, text=True, **pipes)
 
     def sleep_through(self, fault: Any, follow: Any) -> tuple[int, str]:
         """The follower has the answer to "monday", and hears no more until the job has ended."""
@@ -304,6 +312,15 @@ class FileTest(OwnCatalogCase, Followers):
     def test_a_follower_outlasts_a_crash_that_loses_nothing(self) -> None:
         status, errors = self.sleep_through(lambda _: self.restart_holders(False), self.follow)
         self.assertEqual(status, 0, errors)
+
+    def test_python_awaits_no_answer_to_a_message_that_is_lost(self) -> None:
+        self.start_cluster()
+        job = self.troth("submit", "--", PEN_PAL, "echo").strip()
+        self.back_up()
+        with self.follow_in_python(job, PYTHON_SENDER) as sender:
+            self.assertEqual(sender.stdout.readline(), "sent\n")
+            self.go_back()
+            self.assertIn("the catalog has gone back", sender.communicate("\n", PATIENCE_SECONDS)[1])
 
 
 class MirrorTest(OwnCatalogCase, Followers, Groups):
