@@ -279,6 +279,7 @@ void Attempt::finish() {
 void Attempt::let_main_go_on() {
   Domain& root = domains_.front();
   if (root.exited) return conclude({Trouble::exited, "the program ended before troth::run had returned"});
+  if (root.is_refused) return conclude({Trouble::exited, launch::second_run_error});  // since its `done`
   share_.pids = {root.pids.front()};
   share_.is_in_main = true;
   const auto on_end = [this](const Verdict& verdict) {
@@ -418,7 +419,8 @@ void Attempt::on_started(Domain& domain, const Json& message) {
     return complain({Trouble::failed, describe_other_version(order_.submission.command.front())});
   }
   // A script has started another program. That may be only because the first was killed, so it tries again.
-  if (domain.started) return complain({Trouble::exited, launch::second_run_error});
+  domain.is_refused = domain.started;
+  if (domain.is_refused) return complain({Trouble::exited, launch::second_run_error});
   domain.started = true;
   domain.pids = message.at("pids").get<std::vector<int>>();
   sampler_.add_domain(domain.pids, domain.slot.first_node);

@@ -62,7 +62,7 @@ class Attempt {
     DomainSlot slot;
     std::unique_ptr<DomainProcess> process;
     bool started = false;
-    bool is_refused = false;  // it has another protocol, so nothing that it says counts
+    bool is_refused = false;  // it has another protocol or two programs, so nothing that it says counts
     bool exited = false;
     unsigned quiet_ticks = 0;
     std::vector<int> pids;
