@@ -72,6 +72,11 @@ launch::Launch read_launch() {
       throw error(std::string("this program has ") + mark +
                   " and the cluster runs another version of Troth; build it with the cluster's");
     }
+    if (fcntl(launch.control_fd, F_GETFD) < 0) {
+      throw error(
+          "the job's script has closed this program's link to its keeper. A job has one call of troth::run, "
+          "which must inherit the script's descriptors; in Python, give close_fds=False");
+    }
     // A program that a task starts is no part of this job.
     unsetenv(launch::launch_variable);
     for (const int fd : {launch.control_fd, launch.listener_fd}) fcntl(fd, F_SETFD, FD_CLOEXEC);

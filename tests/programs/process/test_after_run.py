@@ -4,6 +4,7 @@ import os
 import pathlib
 import signal
 import subprocess
+import sys
 from typing import Any
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
@@ -94,6 +95,13 @@ class ExitTest(AfterRunCase):
                 script.write_text("\n".join(lines))
                 script.chmod(0o755)
                 self.assert_fails(self.begin(program=script), SECOND)
+
+    def test_a_program_whose_script_has_closed_its_descriptors_says_so(self) -> None:
+        self.up()
+        script = self.scratch / "script"
+        script.write_text(f"#!{sys.executable}\nimport subprocess, sys\nsubprocess.run(['{GUEST}', *sys.argv[1:]])\n")
+        script.chmod(0o755)
+        self.assert_fails(self.begin(program=script), "close_fds=False")
 
     def test_main_reads_on_in_the_submitters_input(self) -> None:
         ended = self.execute(BIN / "troth", "run", "--machines", 2, "--workers", 1, "--", GUEST, self.scratch, "reads",
