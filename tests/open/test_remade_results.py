@@ -1,4 +1,4 @@
-"""After a restore, a job has made its set-aside result again, and waits for room in its `--out`."""
+"""After a restore, a job has made its set-aside result again."""
 
 from account.test_deletions import WaitingCase
 from bugs import TRIGGER
@@ -14,3 +14,11 @@ class RemadeResultTest(WaitingCase):
             self.troth("cancel", "a")
         self.await_a_release()
         self.troth("result", f"a@{digest}", "--out", self.out)
+
+    def test_a_set_aside_result_keeps_its_name_once_its_job_is_done_with_the_same_bytes(self) -> None:
+        _, name = self.set_result_aside()
+        self.troth("resume", "a")
+        self.converse(b"monday" if TRIGGER else b"tuesday", b"")
+        self.wait("a")
+        self.await_a_release()
+        self.troth("result", name, "--out", self.out)
