@@ -51,6 +51,16 @@ Triple exact_centre(const Corners& triangle) {
   return centre;
 }
 
+// Gives points in axes that are scaled, moved and turned.
+auto frame(double size, double offset, double turn) {
+  return [=](double x, double y, double z) {
+    const double turned = x * std::sin(turn) + y * std::cos(turn);
+    return Point{size * (offset + x * std::cos(turn) - y * std::sin(turn)),
+                 size * (offset + turned * std::cos(turn) - z * std::sin(turn)),
+                 size * (turned * std::sin(turn) + z * std::cos(turn))};
+  };
+}
+
 TEST(Triangle, ItsPotentialKeepsItsDigitsAtEveryAspectDistanceOffsetAndSize) {
   std::mt19937_64 random(1);
   const auto between = [&](double low, double high) {
@@ -61,12 +71,7 @@ TEST(Triangle, ItsPotentialKeepsItsDigitsAtEveryAspectDistanceOffsetAndSize) {
     const double width = std::pow(10, -std::min(trial % 11 + between(0, 1), 10.0));
     const double offset = std::min(std::pow(10, between(-2, 12)), 1e14 * width);
     const double turn = trial % 5 == 0 ? 0 : between(0, 6);
-    const auto place = [&](double x, double y, double z) {
-      const double turned = x * std::sin(turn) + y * std::cos(turn);
-      return Point{size * (offset + x * std::cos(turn) - y * std::sin(turn)),
-                   size * (offset + turned * std::cos(turn) - z * std::sin(turn)),
-                   size * (turned * std::sin(turn) + z * std::cos(turn))};
-    };
+    const auto place = frame(size, offset, turn);
     // A needle or a cap.
     const double apex = trial % 2 == 0 ? width * between(-1, 1) : between(0, 1);
     Corners triangle{place(0, 0, 0), place(1, 0, 0), place(apex, width, 0)};
@@ -105,12 +110,7 @@ TEST(Needles, TheirMeansKeepThirteenDigitsAtEveryAspectDistanceOffsetAndSize) {
     const double side = std::pow(10, trial % 2 == 0 ? between(-4, 0) : between(-10, 0));
     const double offset = std::min(std::pow(10, between(-2, 12)), 1e12 * side);
     const double turn = trial % 5 == 0 ? 0 : between(0, 6);
-    const auto place = [&](double x, double y, double z) {
-      const double turned = x * std::sin(turn) + y * std::cos(turn);
-      return Point{size * (offset + x * std::cos(turn) - y * std::sin(turn)),
-                   size * (offset + turned * std::cos(turn) - z * std::sin(turn)),
-                   size * (turned * std::sin(turn) + z * std::cos(turn))};
-    };
+    const auto place = frame(size, offset, turn);
     // The short side is across the triangle, or nearly along it.
     const double slant = trial % 7 == 0 ? std::pow(10, between(-3, 0)) : between(0.3, 2.8);
     const auto on_side = [&](double at) {
