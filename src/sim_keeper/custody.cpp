@@ -12,11 +12,11 @@ std::set<std::string> Custody::holders_of(const std::string& name) const {
   return holders;
 }
 
-std::set<std::string> Custody::counted_for(const std::string& name) const {
+std::set<std::string> Custody::counted_for(const std::string& name, Instant since) const {
   std::set<std::string> counted = holders_of(name);
   if (const auto destroyed = destroyed_.find(name); destroyed != destroyed_.end()) {
-    for (const auto& [machine, until] : destroyed->second) {
-      if (now() < until) counted.insert(machine);
+    for (const auto& [machine, loss] : destroyed->second) {
+      if (loss.at > since && now() < loss.counts_until) counted.insert(machine);
     }
   }
   return counted;
@@ -42,7 +42,7 @@ void Custody::require_recorded(const std::string& name, const char* what) const 
 
 void Custody::check_holders(const std::string& name, const Names& holders) const {
   const std::set named(holders.begin(), holders.end());
-  if (named.size() < 2 || !std::ranges::includes(counted_for(name), named))
+  if (!std::ranges::includes(counted_for(name), named))
     violation(fmt::format("G5: {} is said to be on [{}], and is on [{}]", name, fmt::join(holders, " "),
                           fmt::join(holders_of(name), " ")));
 }
@@ -72,7 +72,7 @@ void Custody::drop_doubted() {
 void Custody::on_kept(const Machine& machine, const std::string& name) {
   log_line(fmt::format("{} keeps {}", machine.name, name));
   if (!destroyed_.contains(name) || holders_of(name).size() < 2) return;
-  for (auto& [other, until] : destroyed_[name]) until = std::min(until, now() + 15s);
+  for (auto& [other, loss] : destroyed_[name]) loss.counts_until = std::min(loss.counts_until, now() + 15s);
 }
 
 void Custody::on_released(const Machine& machine, const std::string& name) const {
@@ -96,7 +96,7 @@ void Custody::on_let_go(const Machine& machine, std::size_t copies_due) {
 
 void Custody::on_forgotten(const Machine& machine, bool may_take_last_copies) {
   for (const auto& [name, kept] : machine.disk.kept) {
-    if (is_promised(name) && counted_for(name).size() < 2 && !may_take_last_copies)
+    if (is_promised(name) && counted_for(name, now() - 5s).size() < 2 && !may_take_last_copies)
       violation(fmt::format("G7: {} is forgotten with the last copy of {}", machine.name, name));
   }
   on_loss(machine, {});
@@ -114,7 +114,7 @@ void Custody::on_loss(const Machine& machine, const Disk& rest) {
   for (const auto& [name, kept] : machine.disk.kept) {
     if (rest.kept.contains(name)) continue;
     log_line(fmt::format("{} loses {}", machine.name, name));
-    destroyed_[name][machine.name] = Instant::max();
+    destroyed_[name][machine.name] = {};
   }
 }
 

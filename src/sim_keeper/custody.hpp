@@ -50,15 +50,19 @@ class Custody {
   };
 
   [[nodiscard]] std::set<std::string> holders_of(const std::string& name) const;
-  // With the machines whose copies a fault has taken.
-  [[nodiscard]] std::set<std::string> counted_for(const std::string& name) const;
+  // With the machines whose copies a fault has taken, `since` then.
+  [[nodiscard]] std::set<std::string> counted_for(const std::string& name,
+                                                  Instant since = Instant::min()) const;
 
   const Machines& machines_;
   std::map<std::string, Promise> promises_;
   std::set<std::string> ever_promised_;
   std::set<std::string> bereft_;  // lives that the catalog has brought back, after their files had gone
-  // By name and machine, until when it counts. A coordinator may act on old news for a while after a repair.
-  std::map<std::string, std::map<std::string, Instant>> destroyed_;
+  struct Loss {
+    Instant at = now();
+    Instant counts_until = Instant::max();  // a coordinator may act on old news for a while after a repair
+  };
+  std::map<std::string, std::map<std::string, Loss>> destroyed_;  // by name and machine
 };
 
 }  // namespace troth::keeper::simulated

@@ -124,7 +124,11 @@ void Faults::overthrow(Machine& machine) {  // NOLINT(readability-convert-member
   machine.keeper->office.overthrow();
 }
 
-void Faults::join(Machine& /*machine*/) { cluster_.start(cluster_.add_machine()); }
+void Faults::join(Machine& /*machine*/) {
+  Machine& newcomer = cluster_.add_machine();
+  unsure_until_[newcomer.name] = now() + 5s;
+  cluster_.start(newcomer);
+}
 
 void Faults::make_room_to_leave(Machine& machine) {
   leaving_.insert(machine.name);
@@ -142,14 +146,14 @@ std::size_t Faults::count_staying() const {
     const auto stays = [&](const auto& each) {
       const std::string& other = each.first;
       return !leaving_.contains(other) &&
-             (!retired_until_.contains(other) || retired_until_.at(other) < now()) &&
+             (!unsure_until_.contains(other) || unsure_until_.at(other) < now()) &&
              board.find(board_key(member_prefix, other)) != nullptr &&
              (leavers == nullptr || !leavers->contains(other));
     };
     fewest = std::min(fewest, static_cast<std::size_t>(std::ranges::count_if(cluster_.machines, stays)));
     if (++boards == most_boards) break;
   }
-  return fewest;
+  return boards == 0 ? 0 : fewest;
 }
 
 void Faults::destroy(Machine& machine) {
@@ -191,7 +195,7 @@ void Faults::retire(Machine& machine) {
     return;
   }
   leaving_.erase(machine.name);
-  retired_until_[machine.name] = now() + 30s;
+  unsure_until_[machine.name] = now() + 30s;
 }
 
 void Faults::forget(Machine& machine) {

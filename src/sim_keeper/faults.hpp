@@ -54,7 +54,7 @@ class Faults {
   Cluster& cluster_;
   std::set<std::string> claimed_;  // by a fault that turns them off
   std::set<std::string> leaving_;
-  std::map<std::string, Instant> retired_until_;  // a coordinator may still hold those to be retiring
+  std::map<std::string, Instant> unsure_until_;  // a coordinator may not count those as staying
   unsigned under_way_ = 0;
 };
 

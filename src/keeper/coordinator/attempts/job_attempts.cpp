@@ -126,6 +126,10 @@ void Job::drive() {
   if (handle_trouble() || current_->gives_way(demand(), crew_.is_vacating()) || awaits_parts()) return;
   if (!current_->is_laid_out()) return lay_out();
   if (current_->identity().empty() && !check_identities()) return;
+  // It has followed another coordinator meanwhile.
+  if (const std::string gone = run.first_without(&Share::started, run.order().working);
+      !gone.empty() && !current_->has_result())
+    return stop(gone + " no longer runs the attempt");
   if (const auto restored = current_->note_running()) history().note_running(*restored, unix_seconds());
   current_->check_links();
   const std::string suspect = leadership_.roster.suspect_among(run.order().machines);

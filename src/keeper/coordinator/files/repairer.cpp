@@ -499,7 +499,9 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       request["deleted"] = gone;
       if (!remade_.empty()) request["remade"] = remade_;
     }
-    if (entry.report.keeps_files && std::exchange(told.version, version_) != version_) {
+    // One that has lost its last file must take back what it has shown.
+    const bool may_have_any = entry.report.keeps_files || (told.strays && !told.strays->empty());
+    if (may_have_any && std::exchange(told.version, version_) != version_) {
       Names wanted;
       for (const auto& [id, job] : jobs_) {
         if (!deleted_.lives.contains(job->record().life)) job->list_kept(name, wanted);
