@@ -17,7 +17,8 @@ Json Network::call(const std::string& address, const std::string& type, Json req
   const Machine& to = machines_.at(address);
   Duration silence{};
   const auto bear_silence = [&] {
-    if ((silence += look_period) > timeout) throw NetworkError(silent, address + " is silent");
+    silence += look_period;
+    if (silence > timeout) throw NetworkError(silent, address + " is silent");
   };
   sleep_for(delay_between(from, &to));
   for (; !joins(from, &to) || to.is_dark; sleep_for(look_period)) bear_silence();
