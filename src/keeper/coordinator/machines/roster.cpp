@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "base/seconds.hpp"
+
 namespace troth::keeper {
 
 using namespace std::chrono_literals;
