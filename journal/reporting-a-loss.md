@@ -30,6 +30,9 @@ Take four groups that each need 60 s more, of which one loses its machine. The t
 
 The first two rows are worked out by hand, and the third is a unit test. The last needs no new readings after a loss. It does not count the work that the lost group must do again.
 
+One run of `troth-hlu --unknowns 20480 --systems 4` lost one of four stand-ins after 15 s, on a busy host. A second later it foresaw 56 s, where 70 were left. From then on it was never more than 14 s out.
+Its count of tasks fell twice: at the loss, and by 1,137 when the first groups ended. That second fall is probably the lost group's restore, which alone shows just what its checkpoint had.
+
 ## The count of tasks
 
 The dispatcher cannot tell when the trunk's count has a result's tasks. So the coordinator holds the largest count, but only across the end of a group. A plain maximum would have hidden real losses.
