@@ -84,13 +84,12 @@ TEST(Stealing, PinnedTasksHideNoOthers) {
 
 namespace urgent {
 
-Duration took;
-
 future<std::uint64_t> batch(int count) {
   Words ones(count);
   for (auto& one : ones) one = spawn<work>({.place = anywhere()}, 2000L);
   return spawn<add_up>(ones);
 }
+template <int Workers>
 task<std::uint64_t> root(Arguments /*arguments*/) {
   Words totals;
   for (int machine = 0; machine < 4; ++machine)
@@ -98,17 +97,15 @@ task<std::uint64_t> root(Arguments /*arguments*/) {
   co_await spawn<work>(100'000L);
   const Instant began = Timeline::current().now();
   const std::uint64_t count = co_await spawn<batch>({.priority = -100}, 1000);
-  took = Timeline::current().now() - began;
+  expect(Timeline::current().now() - began < 1000 * 2ms / Workers / 2, "one machine ran most urgent tasks");
   co_return count + co_await spawn<add_up>(totals);
 }
 
 }  // namespace urgent
 
 TEST(Stealing, UrgentWorkReachesMachinesThatRunLateWork) {
-  for (const Settings& settings : {nearby(4), far_apart(4)}) {
-    run_seeds(1, settings, program_of<urgent::root>(7000, 7013));
-    EXPECT_LT(urgent::took, 1000 * 2ms / settings.shape.workers / 2);
-  }
+  run_seeds(1, nearby(4), program_of<urgent::root<1>>(7000, 7013));
+  run_seeds(1, far_apart(4), program_of<urgent::root<2>>(7000, 7013));
 }
 
 template <int Rounds, int Tasks, std::size_t Bytes, std::int64_t Microseconds>

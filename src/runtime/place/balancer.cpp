@@ -233,7 +233,7 @@ void Balancer::tend(Instant now, bool by_worker, bool is_pulling) {
   load_reporter_.tend(now);
   const Scheduler& scheduler = domain_.scheduler;
   const bool is_idle = scheduler.idle_workers() != 0;
-  if (is_idle) policy_.note_lull(now);
+  policy_.watch(now, messenger_.traffic().round_trip);
   if (offers_.any()) offers_.take_back(is_idle ? Instant::max() : now);
   steal(now);
   if (now < next_look_) return;
@@ -245,8 +245,7 @@ void Balancer::tend(Instant now, bool by_worker, bool is_pulling) {
   if ((rules_.plain || std::ranges::any_of(thieves_, is_waiting)) &&
       loads.splits.load(relaxed) != most_splits)
     loads.splits.store(most_splits, relaxed);
-  if (by_worker && count_thieves(now) != 0 && scheduler.ready_tasks() <= 1) return policy_.note_lull(now);
-  policy_.watch(now, messenger_.traffic().round_trip);
+  if (by_worker && count_thieves(now) != 0 && scheduler.ready_tasks() <= 1) return;
   if (!is_idle) make_offers(now);
   if (!is_idle && now >= next_call_ && loads.has_priorities.load(relaxed)) {
     next_call_ = now + call_interval;

@@ -1,5 +1,7 @@
 #include "runtime/place/steal_policy.hpp"
 
+#include <cmath>
+
 #include "runtime/domain/names.hpp"
 #include "runtime/place/move_cost.hpp"
 
@@ -9,6 +11,9 @@ namespace {
 using std::chrono::microseconds;
 using enum RunQueue::Verdict;
 
+constexpr microseconds watch_interval{250};
+// A domain that is not watched for longer was probably asleep.
+constexpr microseconds longest_unwatched{2000};
 // What the two housekeepers add to a move's trips.
 constexpr microseconds handling_time{200};
 // A message that shares no packet costs about as much as this.
@@ -33,23 +38,29 @@ struct StealPolicy::Share {
   const Wish& wish;
   std::int64_t thief_workers;
   std::int64_t thieves;
-  Duration booked;      // of the port
+  Duration transfer;    // until the port has sent these, and earlier shares
   Duration all_work{};  // in the queues at first
   Duration backlog{};   // for how long the last of them would wait
   Duration due{};       // from the queues that have been looked at
   Duration work{};
-  Duration transfer{};
   std::vector<Task*> tasks{};
   std::size_t room = largest_share;  // for tasks in all
 };
 
 void StealPolicy::watch(Instant now, Duration round_trip) {
+  if (now < watched_at_ + watch_interval) return;
   const Scheduler& scheduler = domain_.scheduler;
   round_trip_ = round_trip;
   ready_ = scheduler.ready_tasks();
   const Mark mark{now, static_cast<std::int64_t>(ready_) + taken_, domain_.total(&WorkerState::finished)};
-  if (ready_ == 0) note_lull(now);
-  if (older_.time <= busy_since_) older_ = newer_ = mark;
+  const Duration elapsed = now - std::exchange(watched_at_, now);
+  if (ready_ == 0 || scheduler.idle_workers() != 0) {
+    // A recursion has many brief lulls. One that lasts for a trip may be a wait for what thieves have taken.
+    busy_for_ = times(std::exp2(-1.0 * elapsed / (round_trip + handling_time)), busy_for_);
+    older_ = newer_ = mark;
+  } else {
+    busy_for_ += std::min<Duration>(elapsed, longest_unwatched);
+  }
   // A pace is that of a few tasks on each worker, and of a move's time.
   if (mark.finished >= newer_.finished + 2 * std::int64_t{scheduler.workers()} &&
       now >= newer_.time + times(rules_.trips, round_trip))
@@ -134,10 +145,10 @@ std::optional<Duration> StealPolicy::weigh(Task& task, Duration work, const Shar
                         handling_time + transfer;
   if (is_placed(task) && age_of(task) < move) return {};
 
-  // The other thieves are taken to get as much, through the same port.
+  // The other thieves are taken to get as much.
   const double left = 1 - 1.0 * share.thieves * share.work / std::max(share.all_work, Duration(1));
   const Duration here = times(left, share.backlog) + work;
-  const Duration there = move + share.booked + share.thieves * share.transfer +
+  const Duration there = move + share.transfer +
                          std::max(share.work / share.thief_workers + work,
                                   Duration(task.spec.kind == wish.kind ? wish.nanoseconds : 0) *
                                       (std::ssize(share.tasks) / share.thief_workers + 1));
@@ -171,8 +182,7 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
   const std::size_t workers = domain_.scheduler.workers();
   share.backlog = share.all_work / workers;
   if (wish.hunger != Hunger::late)
-    share.backlog =
-        std::max(share.backlog, std::min(times(rules_.trust_in_load, now - busy_since_), drained_in_));
+    share.backlog = std::max(share.backlog, std::min(times(rules_.trust_in_load, busy_for_), drained_in_));
   // Or the two would pass their last tasks to and fro.
   if (wish.hunger == Hunger::soon) share.room = std::min(share.room, std::max(ready_, workers) - workers);
   std::ranges::stable_sort(queues, std::greater{}, &std::pair<RunQueue*, Duration>::second);
@@ -197,7 +207,7 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
       });
     }
   }
-  port_free_at_ = now + booked + share.transfer;
+  port_free_at_ = now + share.transfer;
   taken_ += std::ssize(share.tasks);
   return std::move(share.tasks);
 }

@@ -40,10 +40,8 @@ class StealPolicy {
 
   StealPolicy(Domain& domain, const StealRules& rules) : domain_(domain), rules_(rules) {}
 
-  // Call it every so often, whether or not there are thieves.
+  // Call it often, whether or not there are thieves.
   void watch(Instant now, Duration round_trip);
-  // The domain has no task to spare.
-  void note_lull(Instant now) { busy_since_ = now; }
   // Takes one thief's share off the queues. `thieves` counts it and those that are still to be served.
   std::vector<Task*> take_share(Peer thief, const Wish& wish, std::size_t thieves, const Admits& admits);
   // How many tasks have been looked at since the last call.
@@ -73,7 +71,8 @@ class StealPolicy {
   Domain& domain_;
   const StealRules& rules_;
   Duration round_trip_{};
-  Instant busy_since_;
+  Instant watched_at_;
+  Duration busy_for_{};   // it fades in a lull
   Instant port_free_at_;  // when it will have sent the bytes of earlier shares
   Mark older_;
   Mark newer_;
