@@ -18,6 +18,8 @@ constexpr microseconds longest_unwatched{2000};
 constexpr microseconds handling_time{200};
 // A message that shares no packet costs about as much as this.
 constexpr std::size_t lone_message_bytes = 4096;
+// Unless it has been found thin, a port is this many times as quick as one core.
+constexpr int port_speedup = 4;
 // A queue is locked while it is looked at. A look ends once this many tasks in a row have stayed.
 constexpr std::size_t window = 16;
 constexpr std::size_t largest_share = 4096;
@@ -85,14 +87,15 @@ Duration StealPolicy::age_of(const Task& task) const {
   return is_placed(task) ? times(rules_.placed_age, age) : age;
 }
 
-// A family follows its root unless it is placed.
 Duration StealPolicy::work_of(const Task& task) const {
   const KindRecord& kind = domain_.kinds[task.spec.kind];
-  const std::uint32_t family = is_placed(task) ? 0 : kind.family_nanoseconds[task.spec.depth].load(relaxed);
+  const Duration own(std::max(kind.nanoseconds.load(relaxed), 1U));
+  // Its family does not follow it, and its priority may be why it waits.
+  if (is_placed(task)) return std::max(own, std::min(age_of(task), watched_at_ - last_finish_.time));
+  const Duration family(kind.family_nanoseconds[task.spec.depth].load(relaxed));
   const Duration wait = std::min(times(rules_.trust_in_age, age_of(task)), drained_in_);
   const double workers = domain_.scheduler.workers();
-  return std::max(Duration(std::max({kind.nanoseconds.load(relaxed), family, 1U})),
-                  times(workers / std::max(workers, static_cast<double>(ready_)), wait));
+  return std::max({own, family, times(workers / std::max(workers, static_cast<double>(ready_)), wait)});
 }
 
 std::size_t StealPolicy::anywhere_in(const RunQueue& queue) {
@@ -207,7 +210,8 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
       });
     }
   }
-  port_free_at_ = now + share.transfer;
+  port_free_at_ =
+      now + booked + (share.transfer - booked) / (wish.picoseconds_a_byte != 0 ? 1 : port_speedup);
   taken_ += std::ssize(share.tasks);
   return std::move(share.tasks);
 }
