@@ -137,6 +137,12 @@ TEST(Eviction, NoCheckpointTakesADamagedFile) {
   }
 }
 
+TEST(Eviction, AColdFileThatWasDamagedBeforeARestoreIsSavedAgainAndDoesNoHarm) {
+  Settings settings = cramped(often_restored(2));
+  settings.faults = {.ended_attempts = 4, .damage_one_in = 1};
+  EXPECT_GT(run_seeds(16, settings, AllAtOnce<2, 1>::program())[Probe::damaged_files_saved], 0U);
+}
+
 TEST(Eviction, AFullDiskSaysHowMuchWouldDo) {
   Settings settings = cramped(unruly(1));
   settings.faults.refuses_spills = true;

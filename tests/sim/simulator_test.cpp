@@ -31,6 +31,8 @@ TEST(RandomPrograms, SurviveFaultsAndReachEveryRareState) {
   const Probes probes = run_seeds(1, 800, with_faults);
   for (auto probe = Probe::runs; probe < Probe::out_of_memory;
        probe = Probe{std::uint8_t(std::size_t(probe) + 1)}) {
+    // About one seed in a thousand reaches this, so eviction_test.cpp aims at it.
+    if (probe == Probe::damaged_files_saved) continue;
     EXPECT_GT(probes[probe], 0U) << Probes::names.at(std::size_t(probe));
   }
 }
