@@ -8,6 +8,7 @@
 #include "keeper/membership/join_redirect.hpp"
 #include "keeper/rules/fault_record.hpp"
 #include "keeper/rules/history.hpp"
+#include "keeper/rules/loss_rate.hpp"
 #include "keeper/rules/packed_layout.hpp"
 #include "keeper/rules/spreading.hpp"
 
@@ -379,6 +380,15 @@ TEST(History, TheTimeBetweenLossesFollowsTheLatestFew) {
   for (const double at : {1010, 1020, 1030, 1040}) lose_at(at);
   EXPECT_EQ(seconds_between_losses(entries, 1040), 10);
   EXPECT_EQ(seconds_between_losses(entries, 1400), 100);
+}
+
+TEST(LossRate, TheTimeBetweenLossesFollowsTheClustersLatestFew) {
+  using namespace std::chrono_literals;
+  EXPECT_EQ(seconds_between({}, 50s, 1), 0);
+  EXPECT_EQ(seconds_between({40s, 40s, 40100ms}, 50s, 1), 0);  // a rack
+  EXPECT_EQ(seconds_between({1s, 20s, 30s, 30s, 40s, 50s}, 50s, 1), 10);
+  EXPECT_EQ(seconds_between({20s, 30s, 40s, 50s}, 320s, 1), 100);
+  EXPECT_EQ(seconds_between({20s, 30s, 40s, 50s}, 50s, 0.25), 40);
 }
 
 TEST(History, NamesALostMachineAlthoughTheClockWasSetBack) {

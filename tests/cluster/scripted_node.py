@@ -69,6 +69,9 @@ class Domain:
                 if message["type"] == "return":
                     self.send("returned")
                     sys.exit(0)
+                if message["type"] == "outlook" and self.options.outlooks:
+                    with open(self.options.outlooks, "a") as outlooks:
+                        print(json.dumps(message), file=outlooks)
                 if message["type"] != "ask":
                     self.settled = message.get("epoch", self.settled)  # it does not heed a pause
                 elif self.machine != self.options.mute_machine:
@@ -245,6 +248,7 @@ def main() -> None:
     parser.add_argument("--never-ends-its-part", action="store_true")
     parser.add_argument("--odd-machine")
     parser.add_argument("--protocols-behind", type=int, default=0)
+    parser.add_argument("--outlooks", help="a file for what its keeper says of losses and of a cut's price")
     parser.add_argument("--mute-machine", help="its domains answer no question")
     parser.add_argument("files", nargs="*")
     Domain(parser.parse_args()).run()

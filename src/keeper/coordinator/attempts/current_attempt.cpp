@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/seconds.hpp"
+#include "keeper/rules/loss_rate.hpp"
 #include "keeper/rules/packed_layout.hpp"
 
 namespace troth::keeper {
@@ -13,6 +14,16 @@ namespace {
 
 constexpr Duration straggler_patience = 3s;
 constexpr double most_seconds_between_frequent_losses = 60;
+
+// The job's own record outlasts a coordinator, and shows if its machines fail more often than others.
+double expected_between_losses(const Roster& roster, const Order& order, double in_job) {
+  std::vector<Duration> losses;
+  for (const SilenceRecord::Loss& loss : roster.silences().losses()) losses.push_back(loss.at);
+  const double share =
+      order.working / static_cast<double>(std::max<std::size_t>(roster.count_up(), order.working));
+  const double in_cluster = seconds_between(losses, roster.silences().watched(), share);
+  return in_job == 0 || in_cluster == 0 ? std::max(in_job, in_cluster) : std::min(in_job, in_cluster);
+}
 
 }  // namespace
 
@@ -88,7 +99,8 @@ std::string CurrentAttempt::await_started() {
 void CurrentAttempt::note_started(std::string identity, double seconds_between_losses) {
   identity_ = std::move(identity);
   signal_.started = true;
-  signal_.seconds_between_losses = seconds_between_losses;
+  signal_.seconds_between_losses =
+      expected_between_losses(leadership_.roster, order(), seconds_between_losses);
   publish_signal();
 }
 
@@ -167,7 +179,8 @@ void CurrentAttempt::note_recorded(const Checkpoint& checkpoint, const std::opti
                                    double seconds_between_losses) {
   if (follow(cuts_.give_way_at_commit(asked, checkpoint.epoch, tally_), asked)) return;
   signal_.committed = checkpoint;
-  signal_.seconds_between_losses = seconds_between_losses;
+  signal_.seconds_between_losses =
+      expected_between_losses(leadership_.roster, order(), seconds_between_losses);
   publish_signal();
 }
 

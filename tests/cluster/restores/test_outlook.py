@@ -1,0 +1,31 @@
+"""What a job is told at its start, from which it chooses when to cut."""
+
+import json
+import unittest
+from typing import Any
+
+from harness import ClusterTest, eventually
+
+
+class OutlookTest(ClusterTest):
+    def first_outlook(self, name: str) -> tuple[str, Any]:
+        file = self.scratch / name
+        job = self.submit_held("--outlooks", file)
+        eventually("it is told", lambda: file.exists() and "\n" in file.read_text())
+        return job, json.loads(file.read_text().splitlines()[0])
+
+    def test_a_new_job_hears_of_the_losses_of_an_earlier_one(self) -> None:
+        self.up(7)
+        earlier, outlook = self.first_outlook("calm")
+        self.assertEqual(outlook["seconds_between_losses"], 0)
+        self.assertGreater(outlook["bookkeeping_seconds"], 0)
+        for attempt, machine in enumerate(("m6", "m5"), start=2):
+            self.kill_machines(machine)
+            for _ in range(4):
+                self.await_checkpoint(earlier, attempt)
+        self.troth("cancel", earlier)
+        self.assertGreater(self.first_outlook("stormy")[1]["seconds_between_losses"], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
