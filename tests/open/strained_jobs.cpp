@@ -76,6 +76,24 @@ future<long> shared_buffers(Folder folder, bool triggers) {
   return spawn<count<Copies>>(all, spawn<await_gate>(folder, spawn<count<Copies>>(all, 0)));
 }
 
+troth::buffer<char> fill(long bytes) {
+  troth::buffer<char> block(bytes);
+  std::fill_n(block.mutable_data(), block.size(), 1);
+  return block;
+}
+
+// It awaits copies of its futures, so that the blocks can be evicted.
+troth::task<long> await_each_twice(std::string folder, long bytes) {
+  std::vector<future<troth::buffer<char>>> blocks;
+  while (blocks.size() < 60) co_await future(blocks.emplace_back(spawn<fill>(bytes)));
+  long sum = co_await spawn<await_gate>(folder, 0);
+  for (const future<troth::buffer<char>>& block : blocks) sum += (co_await future(block))[0];
+  co_return sum;
+}
+future<long> awaited_blocks(Folder folder, bool triggers) {
+  return spawn<await_each_twice>(folder, triggers ? 2 << 20 : 256 << 10);
+}
+
 long make_promises_and_wait(Folder folder, long promises) {
   while (promises-- > 0) (void)troth::ready(promises);
   return await_gate(folder, 0);
@@ -111,11 +129,10 @@ future<long> large_arguments(Folder folder, bool triggers) {
 }
 
 future<long> root(const std::vector<std::string>& words) {
-  const std::map<std::string, future<long> (*)(Folder, bool)> cases{{"beside_a_poll", beside_a_poll},
-                                                                    {"small_loop", small_loop},
-                                                                    {"shared_buffers", shared_buffers},
-                                                                    {"many_promises", many_promises},
-                                                                    {"large_arguments", large_arguments}};
+  const std::map<std::string, future<long> (*)(Folder, bool)> cases{
+      {"beside_a_poll", beside_a_poll},   {"small_loop", small_loop},
+      {"shared_buffers", shared_buffers}, {"awaited_blocks", awaited_blocks},
+      {"many_promises", many_promises},   {"large_arguments", large_arguments}};
   return cases.at(words.at(0))(words.at(1), words.at(2) == "1");
 }
 

@@ -30,12 +30,18 @@ class StrainTest(BugTest):
     def test_one_tasks_loop_of_small_values_is_held_back(self) -> None:
         self.wait(self.strain("small_loop"))
 
-    def test_a_small_shared_buffer_is_restored_once(self) -> None:
-        self.save(job := self.reach_gate("shared_buffers"))
+    def assert_is_restored(self, case: str) -> None:
+        self.save(job := self.reach_gate(case))
         os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
         eventually("it starts again", lambda: self.job(job)["attempts"] > 1)
         (self.scratch / "gate").touch()
         self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")
+
+    def test_a_small_shared_buffer_is_restored_once(self) -> None:
+        self.assert_is_restored("shared_buffers")
+
+    def test_a_coroutine_that_has_awaited_more_than_the_budget_is_restored(self) -> None:
+        self.assert_is_restored("awaited_blocks")
 
     def test_checkpoints_pass_a_task_that_has_made_very_many_promises(self) -> None:
         job = self.reach_gate("many_promises")
