@@ -4,7 +4,6 @@
 #include <optional>
 #include <tuple>
 
-#include "control/child_deaths.hpp"
 #include "control/records/copies.hpp"
 #include "control/records/submission.hpp"
 #include "control/records/tally.hpp"
@@ -79,7 +78,6 @@ struct JobRecord {
   std::uint64_t undone_tasks = 0;  // just past where it last went back for its histories
   double watched_since = 0;        // by the Turn; or 0
   Setback setback;
-  ChildDeaths child_deaths;
   Json lessons;                              // see job_lessons.cpp
   std::set<std::string> out_writers;         // see Delivery
   std::string accepted_by_copy;              // see name_of_copy()
@@ -91,7 +89,7 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result,
            result_figures, start_seconds, figures, history, narrowings, groups, ungrouped, held, segments,
            protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
-           groups_saved, setback, lessons, child_deaths, emitters_libraries)
+           groups_saved, setback, lessons, emitters_libraries)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

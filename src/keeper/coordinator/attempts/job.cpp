@@ -456,7 +456,6 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.error = error;
   record_.figures["seconds"] = seconds();
   record_.crashes.clear();
-  record_.child_deaths = {};
   record_.exit_sites = Names();
   record_.held = false;
   current_.reset();
