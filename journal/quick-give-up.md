@@ -55,3 +55,18 @@ The host had a load average of over 200 on 32 cores, most of it at idle priority
 Starting 60 Python nodes on two cores is most of the relay's last column: the loss of a plain machine there took 5.1 s. What the children's early move gains by itself was not measured.
 
 **Nothing here hastens the coordinator's loss,** so the difference in that row is noise or has another cause. Only an election can replace it, and a needless one stops every job.
+
+| False alarms | For | Pauses on record | The limit | False alarms |
+|---|---|---|---|---|
+| H-LUs on ten stand-ins that share two cores with other tests | 41 minutes, and 59 jobs | None | 0.75 s after the first minute | None |
+| The same on 64 stand-ins, with relays, on four cores | 2.5 minutes | Nine of 0.45 s | 0.75 s | None |
+| Scripted nodes on 12, with one stopped for 0.1 to 0.5 s about every 3 s | 4 minutes, and 71 stops | 27, up to 0.7 s | None | None |
+| The same, and then five losses | 1 minute, and 20 stops | 35 | 0.9 s from the first loss. The other four ended their attempts after 0.64 to 0.91 s. | None |
+
+**The aim of an hour was not run,** and nor were real machines. The first row says little: a wrong guess was that a saturated host would fill the record, but the kernel wakes a sleeping keeper promptly.
+
+With groups, ten systems gave the right digest after three losses and a false alarm, and no group started afresh.
+
+Ordinary fault tests are too short to earn a limit. So a build that always has the least limit ran 17 chaos runs, which passed, and 3,000 seeds of [the coordinator's simulator](coordinator-under-seeds.md), with 801 write-offs.
+Three seeds failed. Two of those had no write-off, and the third failed 26 s after its last, on a cluster that had shrunk to one machine.
+With the real rules, 2,000 seeds have only eight write-offs.
