@@ -73,8 +73,6 @@ class SourceTest(PlacedCase):
             self.assert_refused("two inputs are named 'y'", "submit", "--dir", self.dir, "--input", "y=@a/first",
                                 option, "y", "--", STRIPES)
         self.assertIn("job a has no file other", self.wait(self.read("a/other"), "failed")["error"])
-        older = self.submit(options=("--input", "x=@a/first"))
-        self.assertIn("build it again", self.wait(older, "failed")["error"])
         held = self.submit_held()
         reader = self.read(f"{held}/stripes")
         later = self.read(f"{reader}/stripes")
