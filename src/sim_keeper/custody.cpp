@@ -25,6 +25,7 @@ std::set<std::string> Custody::counted_for(const std::string& name, Instant sinc
 void Custody::promise(const std::string& name, const std::string& life, Kind kind) {
   promises_[name] = {life, kind};
   ever_promised_.insert(name);
+  if (is_alone_ && holders_of(name).size() == 1) destroyed_[name]["no second machine"] = {};
   if (counted_for(name).size() < 2)
     violation(
         fmt::format("G5: the catalog has {}, which is only on [{}]", name, fmt::join(holders_of(name), " ")));

@@ -15,6 +15,8 @@ class Custody {
   explicit Custody(const Machines& machines) : machines_(machines) {}
 
   void promise(const std::string& name, const std::string& life, Kind kind);
+  // A cluster of one machine has only that for its copies.
+  void note_members(std::size_t count) { is_alone_ = count < 2; }
   void release(const std::string& life, Kind kind);
   [[nodiscard]] bool is_promised(const std::string& name) const { return promises_.contains(name); }
   // `what` has happened to it, which must not before it is promised.
@@ -55,6 +57,7 @@ class Custody {
                                                   Instant since = Instant::min()) const;
 
   const Machines& machines_;
+  bool is_alone_ = false;
   std::map<std::string, Promise> promises_;
   std::set<std::string> ever_promised_;
   std::set<std::string> bereft_;  // lives that the catalog has brought back, after their files had gone

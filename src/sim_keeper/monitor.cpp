@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "keeper/coordinator/mail/mail_page.hpp"
+#include "keeper/membership/ledger.hpp"
 
 namespace troth::keeper::simulated {
 
@@ -10,6 +11,10 @@ namespace troth::keeper::simulated {
 void Monitor::on_commit(const std::vector<catalog::Write>& writes) {
   for (const auto& [key, value] : writes) {
     if (key.starts_with(mail_prefix) && value) note_mail(key, *value, true);
+    if (key != members_key || !value) continue;
+    const Json members = Json::parse(*value);
+    custody_.note_members(members.at("addresses").size() -
+                          members["addresses"].count(members.value("departing", "")));
   }
   for (const auto& [key, value] : writes) {
     if (key.starts_with(job_prefix))
@@ -147,6 +152,7 @@ void Monitor::change_disk(Machine& machine, Disk disk) {
   custody_.on_loss(machine, disk);
   on_lost_parts(machine);
   machine.disk = std::move(disk);
+  custody_.drop_doubted();  // if a disk has gone back too, nothing says that its file was ever confirmed
 }
 
 void Monitor::on_let_go(const Machine& machine, std::size_t staying) {

@@ -61,7 +61,9 @@ bool BlobReplicator::is_leaving(const std::string& machine) const {
 std::size_t BlobReplicator::machines_wanted() const {
   const Roster& roster = leadership_.roster;
   if (leadership_.several_machines() || roster.has_lingering()) return 2;
-  return charge_.copies.empty() && roster.count_up() > 1 ? 2 : 1;
+  // One that is down still counts until it has been let go, since its retirement may be given up.
+  const std::size_t unreleased = roster.entries().size() - roster.entries().count(roster.departing());
+  return charge_.copies.empty() && std::max(roster.count_up(), unreleased) > 1 ? 2 : 1;
 }
 
 HostCensus BlobReplicator::take_census() const {
