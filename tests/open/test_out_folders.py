@@ -1,33 +1,19 @@
 """What a job did before its catalog went back lies outside the cluster too."""
 
-from account.test_pasts import PastCase
+from account.test_past_folders import FolderCase
 from bugs import TRIGGER
-from mail.test_mail import PEN_PAL
+from harness import eventually
 
 ISOLATED = True
 
 
-class OutFolderTest(PastCase):
-    def test_a_done_jobs_folder_has_no_file_of_its_lost_past(self) -> None:
-        self.up(1)
-        (shared := self.scratch / "shared").mkdir()
-        (shared / "notes").write_bytes(b"the user's")
-        self.troth("submit", "--id", "a", "--out", shared, "--", PEN_PAL, "echo")
-        self.troth("hold", "a")
-        self.back_up("m0")
-        self.troth("up")
-        self.troth("resume", "a")
-        self.converse(b"monday", *[b"tuesday"] * TRIGGER, b"")
-        self.wait("a")
-        self.copy_backup_over()
-        self.troth("resume", "a")
-        self.converse(b"friday", b"")
-
-        status, _, errors = self.attempt("wait", "--dir", self.dir, "a")
-        self.assertEqual((shared / "notes").read_bytes(), b"the user's")
+class OutFolderTest(FolderCase):
+    def test_a_done_jobs_folder_has_no_file_of_a_past_whose_result_is_gone(self) -> None:
+        self.lose_past("name", b"monday")
+        name = self.await_result()
         if TRIGGER:
-            self.assertIn(b"tuesday", [file.read_bytes() for file in shared.rglob("*") if file.is_file()])
-        if status != 0:
-            return self.assertIn("out-1", errors)
-        found = {file.name: file.read_bytes() for file in shared.glob("out-*")}
-        self.assertEqual(found, {"out-0": b"friday"}, "it has files of two pasts")
+            self.troth("delete", name)
+            eventually("it has gone", lambda: not any(name.partition("@")[2] in file.name for file in self.kept("a")))
+        status, errors = self.end_with(b"friday")
+        self.assertEqual(status, 1, "it has files of two pasts")
+        self.assertIn("monday", errors)

@@ -8,6 +8,7 @@
 //        pen_pal busy FILE         emits a string as out-0, and always has a next task until FILE exists
 //        pen_pal maybe             a droppable task emits
 //        pen_pal sum               adds the doubles of the message "terms"
+//        pen_pal name              the result has a file that the message in-0 names
 #include <filesystem>
 #include <numeric>
 #include <thread>
@@ -71,6 +72,8 @@ troth::report sum(const troth::buffer<double>& terms) {
   return saying(static_cast<Count>(std::reduce(terms.begin(), terms.end())));
 }
 
+troth::report named(const Bytes& name) { return {"named", {{std::string(name.begin(), name.end()), name}}}; }
+
 troth::future<troth::report> keep_busy(const std::string& file) {
   std::this_thread::sleep_for(std::chrono::milliseconds(5));
   return std::filesystem::exists(file) ? troth::ready(saying(1)) : troth::spawn<keep_busy>(file);
@@ -92,6 +95,7 @@ troth::future<troth::report> in_groups(const std::vector<std::string>& words) {
 troth::future<troth::report> root(const std::vector<std::string>& words) {
   const std::string& mode = words.at(0);
   if (mode == "echo") return troth::spawn<echo>(Count{0}, troth::receive(in(0)));
+  if (mode == "name") return troth::spawn<named>(troth::receive(in(0)));
   if (mode == "sum") return troth::spawn<sum>(troth::receive<double>("terms"));
   if (mode == "sweep" || mode == "chorus" || mode == "lapse") return in_groups(words);
   if (mode == "maybe")

@@ -1,0 +1,77 @@
+"""What a job did before its catalog went back lies in its `--out` too."""
+
+from account.test_pasts import PastCase
+from harness import decay, eventually
+from mail.test_mail import PEN_PAL
+
+
+class FolderCase(PastCase):
+    def lose_past(self, mode: str, *messages: bytes, machines: int = 1) -> None:
+        """Leaves the job held, as it was before it had those messages and was done."""
+        self.up(machines)
+        self.shared = self.scratch / "shared"
+        self.shared.mkdir()
+        (self.shared / "notes").write_bytes(b"the user's")
+        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, mode)
+        self.troth("hold", "a")
+        self.back_up(*(f"m{index}" for index in range(machines)))
+        self.troth("up")
+        self.assertEqual(self.end_with(*messages)[0], 0)
+        self.copy_backup_over()
+
+    def end_with(self, *messages: bytes) -> tuple[int, str]:
+        for turn, contents in enumerate(messages):
+            self.send("a", f"in-{turn}", contents)
+        self.troth("resume", "a")
+        status, _, errors = self.attempt("wait", "--dir", self.dir, "a")
+        return status, errors
+
+    def await_result(self) -> str:
+        return eventually("its result is listed", lambda: [
+            each["name"] for each in self.status()["set_aside"] if each["state"] == "done"])[0]
+
+    def assert_folder_has(self, files: dict[str, bytes]) -> None:
+        self.assertEqual({file.name: file.read_bytes() for file in self.shared.iterdir()},
+                         {"notes": b"the user's", **files})
+
+
+class FolderTest(FolderCase):
+    def test_an_emitted_file_of_the_lost_past_is_named(self) -> None:
+        self.lose_past("echo", b"monday", b"tuesday", b"")
+        status, errors = self.end_with(b"friday", b"")
+        self.assertEqual(status, 1)
+        self.assertIn(f"beside this one's: {self.shared}/out-1\n", errors)
+        self.assert_folder_has({"out-0": b"friday", "out-1": b"tuesday"})
+
+    def test_a_file_of_the_lost_result_is_named(self) -> None:
+        self.lose_past("name", b"monday", machines=3)
+        status, errors = self.end_with(b"friday")
+        self.assertEqual(status, 1)
+        self.assertIn(f"beside this one's: {self.shared}/monday\n", errors)
+        self.assert_folder_has({"monday": b"monday", "friday": b"friday"})
+
+    def test_files_that_are_replaced_or_moved_away_are_no_error(self) -> None:
+        self.lose_past("echo", b"monday", b"tuesday", b"")
+        (self.shared / "out-1").unlink()
+        self.assertEqual(self.end_with(b"friday", b"")[0], 0)
+        self.assert_folder_has({"out-0": b"friday"})
+
+    def test_a_lost_result_that_cannot_be_read_is_named(self) -> None:
+        self.lose_past("name", b"monday")
+        name = self.await_result()
+        for file in self.kept("a"):
+            if name.partition("@")[2] in file.name:
+                decay(file)
+        status, errors = self.end_with(b"friday")
+        self.assertEqual(status, 1)
+        self.assertIn(f"may hold files of {name}", errors)
+
+    def test_a_dead_machine_is_no_lost_past(self) -> None:
+        self.up(3)
+        self.shared = self.scratch / "shared"
+        self.shared.mkdir()
+        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "name")
+        self.troth("hold", "a")
+        self.kill_machines(self.status()["coordinator"])
+        self.assertEqual(self.end_with(b"friday")[0], 0)
+        self.assertEqual([file.name for file in self.shared.iterdir()], ["friday"])
