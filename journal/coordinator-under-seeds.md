@@ -67,3 +67,8 @@ The ten were chosen before any was tried. [The patch](../experiments/undone-coor
 | [result-of-another-message](bugs/result-of-another-message.md) | None of 6,000 | It needs other bytes under a message's name, between a restore and the finding of the old result. Modelled users probably send them too late. |
 
 Any change to the coordinator or the model shifts which seeds fail.
+
+## A second reading of the checks
+
+Three were looser than the guarantees: copies on machines that had been let go still counted, a record could name one holder, and one provisional holder excused a file's promise.
+With all three tightened, seeds 1 to 12,000 pass, so they had hidden no breach. It is undecided whether two newcomers that join just after every machine was freed are safe.

@@ -43,6 +43,7 @@ void Custody::require_recorded(const std::string& name, const char* what) const 
 
 void Custody::check_holders(const std::string& name, const Names& holders) const {
   const std::set named(holders.begin(), holders.end());
+  if (named.size() < 2 && !is_alone_) violation(fmt::format("G5: {} is said to have one copy", name));
   if (!std::ranges::includes(counted_for(name), named))
     violation(fmt::format("G5: {} is said to be on [{}], and is on [{}]", name, fmt::join(holders, " "),
                           fmt::join(holders_of(name), " ")));
@@ -65,8 +66,9 @@ void Custody::drop_doubted() {
     const auto is_marked = [&](const std::string& holder) {
       return machines_.at(holder).disk.kept.at(each.first).is_provisional;
     };
+    const auto holders = holders_of(each.first);
     return each.second.is_doubted &&
-           (each.second.kind == Kind::input || std::ranges::any_of(holders_of(each.first), is_marked));
+           (each.second.kind == Kind::input || (!holders.empty() && std::ranges::all_of(holders, is_marked)));
   });
 }
 
@@ -84,10 +86,14 @@ void Custody::on_released(const Machine& machine, const std::string& name) const
 }
 
 void Custody::on_let_go(const Machine& machine, std::size_t copies_due) {
+  let_go_.insert(machine.name);
+  const auto is_gone = [this](const std::string& other) {
+    return let_go_.contains(other) || other == "no second machine";
+  };
   for (const auto& [name, kept] : machine.disk.kept) {
     std::set<std::string> others = counted_for(name);
     others.erase(machine.name);
-    if (is_promised(name) && others.size() < copies_due)
+    if (is_promised(name) && (others.size() < copies_due || std::ranges::all_of(others, is_gone)))
       violation(fmt::format("G7: {} is let go, which leaves {} on [{}]", machine.name, name,
                             fmt::join(others, " ")));
   }

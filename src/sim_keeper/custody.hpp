@@ -57,6 +57,7 @@ class Custody {
                                                   Instant since = Instant::min()) const;
 
   const Machines& machines_;
+  std::set<std::string> let_go_;
   bool is_alone_ = false;
   std::map<std::string, Promise> promises_;
   std::set<std::string> ever_promised_;
