@@ -46,3 +46,17 @@ One machine was cut off 14 s into `medium`. The fault took up to 0.4 s to be app
 | The job | 19.9, 21.0 | 18.7, 18.7 |
 
 **A wrong guess.** Stand-ins with stalls of half a second had no limit before their first loss, so we expected none here. Real machines' stalls seldom hold up a keeper's heartbeat, and both losses were met quickly.
+
+## Beside them, on one host of 32 cores
+
+In turn, three runs each, with the right digests. The host had other tenants.
+
+| | 6777516b | 3ca3c407 |
+|---|---|---|
+| `medium` on 1 × 32, s | 25.1, 24.9, 24.1 | 24.9, 24.8, 25.0 |
+| On 8 × 4 stand-ins | 32.6, 31.7, 30.3 | 31.2, 30.3, 30.3 |
+| `small` with no hints on 4 × 2, s | 6.57, 6.51, 6.21 | **6.67, 6.63, 6.79** |
+| `tree-search --seconds 3` on 8 × 4 | 77.8, 78.4, 81.6% | **77.4, 77.2, 77.4%** |
+| `empty` on 1 × 8, ns | 154, 210, 152 | 233, 181, 174 |
+
+The hinted job has not slowed. The two with no hints have, by 1 to 2%. `empty` is too noisy here to judge, and needs timing again.

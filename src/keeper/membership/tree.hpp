@@ -49,6 +49,8 @@ class Tree final : public TreeRoot {
 
   [[nodiscard]] const Json& board() const { return board_; }  // the common one
   [[nodiscard]] const Json* find(const std::string& key) const override;
+  // A job's order arrives at once, and its place in the common board's list only with the next tick.
+  [[nodiscard]] Names jobs_with_orders() const { return job_boards_.jobs(); }
   [[nodiscard]] Presence presence_of(const std::string& machine) const override;
   [[nodiscard]] bool is_down(const std::string& address) const;
   // Of the machines that are listed with that address.

@@ -98,14 +98,15 @@ Json ClientRequests::without_coordinator() const {
     const std::string name = key.substr(key.find('/') + 1);
     if (key.starts_with(member_prefix) && name != machine_.self.name) {
       answer["machines"].push_back(entry({.name = name, .address = value.at("address")}, "unknown"));
-    } else if (const Json* order =
-                   key.starts_with(listing_prefix) ? tree_.find(board_key(order_prefix, name)) : nullptr) {
-      answer["jobs"].push_back({{"id", name},
-                                {"state", "running"},
-                                {"waiting", why},
-                                {"attempts", order->at("attempt")},
-                                {"command", order->at("submission").at("command")}});
     }
+  }
+  for (const std::string& job : tree_.jobs_with_orders()) {
+    const Json& order = *tree_.find(board_key(order_prefix, job));
+    answer["jobs"].push_back({{"id", job},
+                              {"state", "running"},
+                              {"waiting", why},
+                              {"attempts", order.at("attempt")},
+                              {"command", order.at("submission").at("command")}});
   }
   return answer;
 }
