@@ -26,6 +26,7 @@ fs::path write_emitted(const fs::path& folder, const std::string& name, const Em
                                        : launch::shared_name_error(name) + ", which is " + target.string());
   }
   OpenFile(draft->path(), O_RDONLY).sync();
+  staging.announce(result, {&target, 1});
   staging.release(draft->path());
   draft->publish(target);
   sync_name(target);

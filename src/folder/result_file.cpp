@@ -195,12 +195,14 @@ Unpacked ResultReader::publish(const Filler& filler) {
   for (const Draft& draft : drafts_) OpenFile(draft.path(), O_RDONLY).sync();
   std::set taken(result_.files.begin(), result_.files.end());
   std::map<fs::path, fs::path> last_in_folder;
+  staging_.announce(result_, result_.files);
   for (std::size_t index = 0; index < drafts_.size(); ++index) {
     fs::path& file = result_.files[index];
     if (result_.inputs.contains(file)) {
       if (has_content(file, identify(drafts_[index].path()))) continue;
       const fs::path input = std::exchange(file, launch::spare_name(file, taken));
       result_.spare_names.insert(file);
+      staging_.announce(result_, {&file, 1});
       result_.spared.push_back(launch::spared_message(input, file));
     }
     staging_.release(drafts_[index].path());

@@ -67,6 +67,8 @@ struct Staging {
   fs::path drafts;                              // or else each lies beside its file
   std::function<void()> require_leave = [] {};  // throws if the user's folder may no longer be changed
   std::optional<fs::perms> mode{};              // or else that of any new file
+  // Hears of each name before a file has it, and perhaps again.
+  std::function<void(const Unpacked&, std::span<const fs::path>)> announce = [](const Unpacked&, auto) {};
 
   // The last step before a rename.
   void release(const fs::path& draft) const;

@@ -38,12 +38,10 @@ struct Leadership {
   std::shared_ptr<DiskPairs> disks = std::make_shared<DiskPairs>();
   CopyRota rota;
   Duration commit_gap{};  // the least time between two checkpoints of one job
-  // The repairer sets these three. Whether a job was once done with that result or segment, in a lost past.
+  // The repairer sets these two. Whether a job was once done with that result or segment, in a lost past.
   std::function<bool(const std::string& hash)> was_confirmed;
   // Whether the catalog has that result as deleted. If so, machines hear of it again.
   std::function<bool(const std::string& hash)> rejects_result;
-  // The other results that the job has had, as write_out() takes them. Null until machines have answered.
-  std::function<Json(const JobRecord&)> earlier_results;
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

@@ -7,7 +7,7 @@
 
 #include "folder/emitted_file.hpp"
 #include "folder/letter.hpp"
-#include "launch/file_names.hpp"
+#include "keeper/machine/written_names.hpp"
 #include "launch/mail.hpp"
 
 namespace troth::keeper {
@@ -155,78 +155,18 @@ class OutOrder {
   std::optional<Naming> naming_;
 };
 
-// What the job's other results may have put in the folder.
-class EarlierFiles {
- public:
-  EarlierFiles(Machine& machine, const fs::path& folder, const Json& results) {
-    for (const Json& result : results) {
-      const Json header = read_header(machine, result.at("copies"));
-      if (header.is_null()) {
-        if (!result.contains("set_aside")) continue;
-        errors_.push_back(
-            fmt::format("the catalog has gone back, and {} may hold files of {}, which cannot be read",
-                        folder.string(), result["set_aside"].get<std::string>()));
-        continue;
-      }
-      for (const Json& file : header.at("files"))
-        files_.insert(folder / fs::path(launch::decode_name(file.at("name"))).lexically_normal());
-      for (const auto& [name, hash] : header.value("mail", ResultMail()).emitted)
-        files_.insert(folder / name);
-    }
-  }
-
-  void note_replaced(const fs::path& file) { files_.erase(file); }
-
-  [[nodiscard]] Names describe_rest(const Unpacked& result) {
-    for (const fs::path& file : result.files) note_replaced(file);
-    Names left;
-    for (const fs::path& file : files_) {
-      if (fs::is_regular_file(file) && !result.inputs.contains(file)) left.push_back(file);
-    }
-    if (left.empty()) return errors_;
-    if (const std::size_t count = left.size(); count > most_clashes_named) {
-      left.resize(most_clashes_named);
-      left.push_back(fmt::format("and {} more", count - most_clashes_named));
-    }
-    errors_.push_back(fmt::format("files of an earlier result of the job lie beside this one's: {}",
-                                  fmt::join(left, ", ")));
-    return errors_;
-  }
-
- private:
-  // Null if no copy is sound.
-  static Json read_header(Machine& machine, const Json& copies) {
-    for (const Json& copy : copies) {
-      std::string line;
-      const auto keep_line = [&line, is_whole = false](std::string_view bytes) mutable {
-        if (is_whole) return;
-        line += bytes.substr(0, bytes.find('\n'));
-        is_whole = bytes.find('\n') != std::string_view::npos;
-      };
-      try {
-        Connection holder(machine.tls, copy.at("address").get<std::string>());
-        if (download(holder, copy.at("blob"), keep_line)) return Json::parse(line);
-      } catch (const std::runtime_error& error) {
-        log_line(std::string("cannot read an earlier result: ") + error.what());
-      }
-    }
-    return nullptr;
-  }
-
-  std::set<fs::path> files_;
-  Names errors_;
-};
-
 // A file that is lost costs only itself.
-void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging& staging, Unpacked& result,
-                         EarlierFiles& earlier) {
+void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging& staging, Unpacked& result) {
   std::map<std::string, std::string> listed;
   for (std::vector<Letter> files; !(files = order.emitted_files({{"after", listed.size()}})).empty();) {
+    std::vector<fs::path> targets(files.size());
+    std::ranges::transform(files, targets.begin(),
+                           [&](const Letter& file) { return folder / plain_name(file.name); });
+    staging.announce(result, targets);
     for (const Letter& file : files) {
       listed[file.name] = file.blob.hash;
       try {
-        earlier.note_replaced(write_emitted(folder, file.name, std::bind_front(&OutOrder::read, &order, file),
-                                            result, staging));
+        write_emitted(folder, file.name, std::bind_front(&OutOrder::read, &order, file), result, staging);
       } catch (const NoCopy&) {
         result.spared.push_back(lost_letter_error(true, file.name));
       }
@@ -254,12 +194,21 @@ Json seconds_to_bear(const std::exception& error) {
   }
 }
 
-std::string list_clashes(Names errors, Names spared) {
-  if (const std::size_t count = spared.size(); count > most_clashes_named) {
-    spared.resize(most_clashes_named);
-    spared.push_back(fmt::format("{} more files have spare names", count - most_clashes_named));
+// `rest` describes those that are left out, from their number.
+Names first_few(Names texts, fmt::format_string<std::size_t> rest) {
+  if (const std::size_t count = texts.size(); count > most_clashes_named) {
+    texts.resize(most_clashes_named);
+    texts.push_back(fmt::format(rest, count - most_clashes_named));
   }
-  errors.insert(errors.end(), spared.begin(), spared.end());
+  return texts;
+}
+
+std::string list_clashes(const Names& strangers, const Names& spared) {
+  Names errors = first_few(spared, "{} more files have spare names");
+  if (!strangers.empty()) {
+    errors.push_back(fmt::format("files of an earlier result of the job lie beside this one's: {}",
+                                 fmt::join(first_few(strangers, "and {} more"), ", ")));
+  }
   return fmt::to_string(fmt::join(errors, "\ntroth: "));
 }
 
@@ -290,13 +239,14 @@ Json write_out(Machine& machine, const Json& request) {
     for (const fs::path& other : read_folder(tries)) {
       if (other != staging.drafts) fs::remove_all(other);
     }
-    EarlierFiles earlier(machine, folder, request.value("earlier", Json::object()));
+    WrittenNames written(folder, request["life"], staging);
+    staging.announce = std::bind_front(&WrittenNames::announce, &written);
     ResultReader reader(folder, staging);
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
-    write_emitted_files(order, folder, staging, result, earlier);
-    return {{"written", true}, {"error", list_clashes(earlier.describe_rest(result), result.spared)}};
+    write_emitted_files(order, folder, staging, result);
+    return {{"written", true}, {"error", list_clashes(written.strangers(result), result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());

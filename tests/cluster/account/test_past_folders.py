@@ -1,11 +1,13 @@
 """What a job did before its catalog went back lies in its `--out` too."""
 
+from pathlib import Path
+
 from account.test_pasts import PastCase
 from harness import decay, eventually
 from mail.test_mail import PEN_PAL
 
 
-class FolderCase(PastCase):
+class FolderTest(PastCase):
     def lose_past(self, mode: str, *messages: bytes, machines: int = 1) -> None:
         """Leaves the job held, as it was before it had those messages and was done."""
         self.up(machines)
@@ -30,12 +32,22 @@ class FolderCase(PastCase):
         return eventually("its result is listed", lambda: [
             each["name"] for each in self.status()["set_aside"] if each["state"] == "done"])[0]
 
+    def copies_of(self, result: str) -> list[Path]:
+        return [file for file in self.kept("a") if result.partition("@")[2] in file.name]
+
+    def files(self) -> dict[str, bytes]:
+        (names,) = self.shared.glob(".troth-*.names")
+        return {file.name: file.read_bytes() for file in self.shared.iterdir() if file != names}
+
     def assert_folder_has(self, files: dict[str, bytes]) -> None:
-        self.assertEqual({file.name: file.read_bytes() for file in self.shared.iterdir()},
-                         {"notes": b"the user's", **files})
+        self.assertEqual(self.files(), {"notes": b"the user's", **files})
 
+    def assert_monday_is_named(self) -> None:
+        status, errors = self.end_with(b"friday")
+        self.assertEqual(status, 1, "it has files of two pasts")
+        self.assertIn(f"beside this one's: {self.shared}/monday\n", errors)
+        self.assert_folder_has({"monday": b"monday", "friday": b"friday"})
 
-class FolderTest(FolderCase):
     def test_an_emitted_file_of_the_lost_past_is_named(self) -> None:
         self.lose_past("echo", b"monday", b"tuesday", b"")
         status, errors = self.end_with(b"friday", b"")
@@ -45,10 +57,7 @@ class FolderTest(FolderCase):
 
     def test_a_file_of_the_lost_result_is_named(self) -> None:
         self.lose_past("name", b"monday", machines=3)
-        status, errors = self.end_with(b"friday")
-        self.assertEqual(status, 1)
-        self.assertIn(f"beside this one's: {self.shared}/monday\n", errors)
-        self.assert_folder_has({"monday": b"monday", "friday": b"friday"})
+        self.assert_monday_is_named()
 
     def test_files_that_are_replaced_or_moved_away_are_no_error(self) -> None:
         self.lose_past("echo", b"monday", b"tuesday", b"")
@@ -56,15 +65,26 @@ class FolderTest(FolderCase):
         self.assertEqual(self.end_with(b"friday", b"")[0], 0)
         self.assert_folder_has({"out-0": b"friday"})
 
-    def test_a_lost_result_that_cannot_be_read_is_named(self) -> None:
+    def test_a_file_is_named_although_its_result_cannot_be_read(self) -> None:
+        self.lose_past("name", b"monday")
+        for file in self.copies_of(self.await_result()):
+            decay(file)
+        self.assert_monday_is_named()
+
+    def test_a_file_is_named_although_its_result_is_deleted(self) -> None:
         self.lose_past("name", b"monday")
         name = self.await_result()
-        for file in self.kept("a"):
-            if name.partition("@")[2] in file.name:
-                decay(file)
-        status, errors = self.end_with(b"friday")
-        self.assertEqual(status, 1)
-        self.assertIn(f"may hold files of {name}", errors)
+        self.troth("delete", name)
+        eventually("it has gone", lambda: not self.copies_of(name))
+        self.assert_monday_is_named()
+
+    def test_a_job_without_messages_leaves_only_its_files(self) -> None:
+        self.up(1)
+        self.shared = self.scratch / "shared"
+        self.shared.mkdir()
+        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "write", "word", "text")
+        self.troth("wait", "a")
+        self.assertEqual({file.name for file in self.shared.iterdir()}, {"result", "word"})
 
     def test_a_dead_machine_is_no_lost_past(self) -> None:
         self.up(3)
@@ -74,4 +94,4 @@ class FolderTest(FolderCase):
         self.troth("hold", "a")
         self.kill_machines(self.status()["coordinator"])
         self.assertEqual(self.end_with(b"friday")[0], 0)
-        self.assertEqual([file.name for file in self.shared.iterdir()], ["friday"])
+        self.assertEqual(self.files(), {"friday": b"friday"})

@@ -273,7 +273,7 @@ void Job::end_with_result(Json figures) {
   }
   if (!record_.submission.out.empty()) {
     const std::uint64_t files = figures.value("result_files", std::uint64_t{0}) + count_letters(true);
-    figures["out"] = delivery().advance(*result_, files, inherited_);
+    figures["out"] = delivery().advance(*result_, files);
     if (figures["out"].is_null()) return set_waiting(delivery_->describe());
   }
   record_.figures = std::move(figures);

@@ -32,7 +32,7 @@ std::string Delivery::describe() const {
                      problem_);
 }
 
-Json Delivery::advance(KeptFiles& result, std::uint64_t files, bool is_inherited) {
+Json Delivery::advance(KeptFiles& result, std::uint64_t files) {
   const std::string& folder = record_.submission.out;
   if (record_.accepted_by_copy != name_of_copy(leadership_.machine)) {
     return {{"folder", folder},
@@ -44,18 +44,16 @@ Json Delivery::advance(KeptFiles& result, std::uint64_t files, bool is_inherited
   // The sweep comes first, since the result must still be secure when the job is recorded as done.
   if (!outcome_.is_null()) return record_.out_writers.empty() ? outcome_ : Json();
   if (now() < next_try_) return nullptr;
-  const Json earlier = is_inherited ? leadership_.earlier_results(record_) : Json::object();
-  if (earlier.is_null()) return nullptr;
   if (!token_.empty()) {
     ++overdue_tries_;
     is_alone_ = true;
     problem_ = "a machine has not finished in time, so another tries";
   }
-  begin_try(result, files, earlier);
+  begin_try(result, files);
   return nullptr;
 }
 
-void Delivery::begin_try(KeptFiles& result, std::uint64_t files, const Json& earlier) {
+void Delivery::begin_try(KeptFiles& result, std::uint64_t files) {
   const auto address_of = [this](const Copy& copy) {
     return leadership_.roster.find(copy.machine)->report.member.address;
   };
@@ -68,7 +66,6 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files, const Json& ear
                {"coordinator", leadership_.machine.self.address},
                {"result", record_.result},
                {"holders", Json::object()},
-               {"earlier", earlier},
                {"alone", is_alone_}};
   std::uint64_t bytes = record_.result.bytes;
   for (const KeptFile& segment : record_.segments) {

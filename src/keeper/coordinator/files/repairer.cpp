@@ -22,7 +22,6 @@ Repairer::Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& de
       inventory_(inventory),
       lifetime_(leadership.machine.loop) {
   leadership_.was_confirmed = [this](const std::string& hash) { return confirmed_.contains(hash); };
-  leadership_.earlier_results = std::bind_front(&Repairer::earlier_results, this);
   leadership_.rejects_result = [this](const std::string& hash) {
     if (std::ranges::count(deleted_.old_results, hash) == 0) return false;
     for (auto& [machine, told] : told_) told.deletions = 0;
@@ -450,31 +449,6 @@ Sighting Repairer::sight_result(const std::string& life, const std::string& hash
     if (stray.blob.hash == best.blob.hash) sighting.machines.push_back(name);
   }
   return sighting;
-}
-
-// One that was never confirmed counts too, since a result's files are written before its job is done.
-Json Repairer::earlier_results(const JobRecord& record) {
-  if (is_canvassing() || awaits_any()) return nullptr;
-  Json results = Json::object();
-  const auto note = [&](const std::string& hash) -> Json& {
-    return *results.emplace(hash, Json{{"copies", Json::array()}}).first;
-  };
-  for (const SetAside& unseen : unseen_results()) {
-    if (unseen.life == record.life) note(unseen.result_blob.hash)["set_aside"] = unseen.name;
-  }
-  for (const auto& [name, entry] : leadership_.roster.entries()) {
-    const std::vector<Stray>* const strays = strays_on(entry);
-    if (strays == nullptr) continue;
-    for (const Stray& stray : *strays) {
-      if (!stray.is_result || stray.life != record.life) continue;
-      Json& result = note(stray.blob.hash);
-      if (is_set_aside(stray)) result["set_aside"] = name_result(stray.job, "", stray.blob.hash);
-      if (entry.state != "down")
-        result["copies"].push_back({{"address", entry.report.member.address}, {"blob", stray.blob}});
-    }
-  }
-  results.erase(record.result.hash);
-  return results;
 }
 
 Names Repairer::standing_results() const {

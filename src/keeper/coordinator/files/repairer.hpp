@@ -85,7 +85,6 @@ class Repairer {
   };
 
   [[nodiscard]] std::vector<Release> due_releases();
-  [[nodiscard]] Json earlier_results(const JobRecord& record);
   [[nodiscard]] Names standing_results() const;
   [[nodiscard]] Lives present_lives() const;
   [[nodiscard]] const Job* job_of(const Stray& stray) const;  // null unless the catalog has that life
