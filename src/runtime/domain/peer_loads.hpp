@@ -49,6 +49,7 @@ struct PeerLoads {
   // The least work that is worth sending to another machine.
   alignas(64) std::atomic<std::uint32_t> grain_nanoseconds{2'000'000};
   std::atomic<std::uint32_t> picoseconds_a_byte{0};
+  std::atomic<std::uint32_t> round_trip_nanoseconds{0};
   std::atomic<bool> has_priorities{false};
   std::atomic<bool> places_afar{false};  // this domain has sent a task to a place that may be declined
   std::atomic<float> busy{0};  // the share of their time that this domain's workers have lately worked

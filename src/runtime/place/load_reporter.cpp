@@ -69,6 +69,10 @@ void LoadReporter::measure_network(Instant now) {
   for (const auto& link : links_) links.push_back(link.second);
   std::ranges::sort(links);
   publish(peer_loads_.picoseconds_a_byte, std::max(cpu_picoseconds_a_byte(domain_), links[links.size() / 2]));
+  // Coarsely, since every worker reads it.
+  const Duration known(peer_loads_.round_trip_nanoseconds.load(relaxed));
+  if (8 * std::chrono::abs(round_trip - known) > known)
+    publish(peer_loads_.round_trip_nanoseconds, std::min<Duration>(round_trip, most_grain).count());
   const Duration grain = std::clamp<Duration>(3 * round_trip, least_grain, most_grain);
   publish(peer_loads_.grain_nanoseconds, std::chrono::floor<milliseconds>(grain) / Duration(1));
 
