@@ -11,6 +11,7 @@
 
 #include "base/text.hpp"
 #include "cli/sides.hpp"
+#include "control/diagnosis.hpp"
 
 namespace troth::cli {
 
@@ -35,18 +36,6 @@ std::string share_done(const Json& job) {
                            : seconds < 6000 ? fmt::format("{:.0f} min", seconds / 60)
                                             : fmt::format("{:.1f} h", seconds / 3600);
   return fmt::format("{}, about {} left", percent, time);
-}
-
-// A line for the task functions that took most of the time, or "".
-std::string describe_functions(const Json& job, double work_seconds) {
-  constexpr std::size_t most = 5;
-  Names shares;
-  for (const Json& function : job.value("functions", Json::array())) {
-    const double percent = std::min(100.0, 100 * function.at("seconds").get<double>() / work_seconds);
-    if (percent >= 1 && shares.size() < most)
-      shares.push_back(fmt::format("{:.0f}% {}", percent, text_of(function, "name")));
-  }
-  return shares.empty() ? "" : fmt::format("of the time in tasks: {}\n", fmt::join(shares, ", "));
 }
 
 void print_table(const std::vector<Names>& rows) {
@@ -141,23 +130,6 @@ std::string describe_progress(const Json& job) {
   return text;
 }
 
-std::string describe_efficiency(const Json& job) {
-  const auto number = [&](const char* key) { return job.value(key, 0.0); };
-  const auto percent = [&](double seconds) {
-    return 100 * seconds / (number("workers") * number("run_seconds"));
-  };
-  const double work = number("work_seconds") - number("restored_work_seconds");
-  return fmt::format(
-      "work {:.3f} s, critical path {:.3f} s, parallelism {:.1f}\n"
-      "{} worker(s) for {:.3f} s{}: {:.0f}% in tasks, {:.0f}% network, {:.0f}% idle{}\n{}{}",
-      number("work_seconds"), number("path_seconds"), number("parallelism"), text_of(job, "workers"),
-      number("run_seconds"), number("attempts") > 1 ? " of the last attempt" : "", percent(work),
-      percent(number("network_seconds")), percent(number("idle_seconds")),
-      job.contains("system_seconds") ? fmt::format("; {:.2f} s of system time", number("system_seconds"))
-                                     : "",
-      describe_functions(job, work), text_of(job, "advice"));
-}
-
 void print_json(const Json& value) { print_text(keeper::to_text(value)); }
 
 void print_jobs(const Json& jobs) {
@@ -231,7 +203,7 @@ int print_outcome(const Json& job, bool as_json) {
     print_text(job.at("result").get_ref<const std::string&>());
     remark("done in {:.3f} s: {} tasks on {} cores, in {} attempt(s)\n", job.at("seconds").get<double>(),
            text_of(job, "tasks"), text_of(job, "cores"), text_of(job, "attempts"));
-    if (job.contains("advice")) remark("{}\n", describe_efficiency(job));
+    for (const std::string& line : keeper::describe_diagnosis(job)) remark("{}\n", line);
     for (const Json& copy : job.at("result_copies")) {
       remark("copy on {}, node {}: {}\n", text_of(copy, "machine"), text_of(copy, "node"),
              text_of(copy, "path"));

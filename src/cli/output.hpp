@@ -42,8 +42,6 @@ class StallWatch {
 // Users' text must not move the cursor.
 [[nodiscard]] std::string one_line(std::string text);
 [[nodiscard]] std::string describe_progress(const Json& job);
-// Requires: the job has "advice".
-[[nodiscard]] std::string describe_efficiency(const Json& job);
 void print_json(const Json& value);
 void print_jobs(const Json& jobs);
 // Adds to the catalog's problem what is set aside, and which folders in `dir` are of another cluster.

@@ -46,7 +46,7 @@
 //   diverged     {error}              a task did not repeat what it had done, so only the root is left
 //   done         {text_file, text_blob, files: [{name, path, blob}], tasks, restored_tasks, leaked_promises,
 //                 network_bytes, network_packets, peak_heap_bytes, workers, run_seconds, work_seconds,
-//                 path_seconds, network_seconds, bytes_read, functions: [{name, seconds}]}
+//                 path_seconds, runtime_seconds, and the figures of spending.hpp}
 //                 from domain 0, with totals over the attempt.
 //                The files are in result_dir and are not synced; file_names.hpp has the form of a name.
 //                A blob is the {hash, bytes} of what was written to one. `tasks` counts the finished run,

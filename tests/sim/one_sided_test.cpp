@@ -32,7 +32,6 @@ struct Node {
   Dataflow flow{domain, 0};
   Messenger messenger;
   Exchange exchange{domain};
-  NetworkWait network_wait{domain, messenger};
 };
 
 class OneSided : public testing::Test {
@@ -91,7 +90,7 @@ class OneSided : public testing::Test {
   Node reader_{attempt_, 1, timeline_, network_};
   const std::unique_ptr<rma::Driver> agent_ =
       home_.messenger.transport()->make_driver(home_.flow.outlet().port(), home_.flow.outlet());
-  Poller poller_{reader_.flow, reader_.messenger, reader_.exchange, reader_.network_wait};
+  Poller poller_{reader_.flow, reader_.messenger, reader_.exchange};
 };
 
 TEST_F(OneSided, AValueThatIsSetCanBeRead) {

@@ -7,6 +7,7 @@
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "cli/trace/inquiry.hpp"
+#include "control/diagnosis.hpp"
 
 namespace troth::cli {
 namespace {
@@ -273,7 +274,7 @@ void explain_job(Client& client, const std::string& id) {
   print_text(describe_progress(job));
   if (!job.value("error", "").empty()) print_text(job["error"].get<std::string>());
   say_last_failure(job);
-  if (job.contains("advice")) print_text(describe_efficiency(job));
+  for (const std::string& line : keeper::describe_diagnosis(job)) print_text(line);
   if (keeper::has_ended(job.at("state"))) return;
 
   inquire(client, job.at("id"), "");

@@ -1,21 +1,28 @@
-// Where one worker's time went, for the job's report. Short tasks are sampled, and count for those they stand
-// for.
+// One thread's share of a launch::Cost for each kind of task.
 #pragma once
 
 #include <vector>
 
-#include "runtime/domain/names.hpp"
-#include "runtime/domain/scheduler.hpp"
+#include "runtime/domain/domain.hpp"
 
 namespace troth::runtime {
 
 class Profile {
  public:
-  // The first word is the bytes that tasks read, and then come the nanoseconds in each kind.
-  static constexpr std::size_t first_kind = 1;
+  // In the order of launch::Cost. They fill a cache line, so threads share none.
+  enum Count : std::uint8_t {
+    nanoseconds,
+    segments,
+    bytes_read,
+    copied_bytes,
+    sent_bytes,
+    received_bytes,
+    received_argument_bytes,
+    moved_tasks,
+    counts
+  };
 
-  // Whole cache lines, so that workers share none.
-  static std::size_t words() { return (first_kind + task_kinds().size() + 7) / 8 * 8; }
+  static std::size_t words() { return task_kinds().size() * counts; }
 
   static std::vector<std::uint64_t> sum_of(std::span<const OwnCount> profiles) {
     std::vector<std::uint64_t> sum(words());
@@ -23,15 +30,29 @@ class Profile {
     return sum;
   }
 
-  Profile(std::span<OwnCount> profiles, std::uint32_t thread)
-      : words_(profiles.subspan(thread * words(), words())) {}
+  Profile(const Domain& domain, std::uint32_t thread)
+      : words_(domain.profiles.subspan(thread * domain.kinds.size() * counts, domain.kinds.size() * counts)) {
+  }
 
-  void add(std::uint32_t kind, std::uint64_t nanoseconds, std::uint64_t bytes_read) {
-    words_.front().add(static_cast<std::int64_t>(bytes_read));
-    words_[first_kind + kind].add(static_cast<std::int64_t>(nanoseconds));
+  void add(std::size_t kind, Count count, std::uint64_t amount) {
+    if (kind < words_.size() / counts) words_[kind * counts + count].add(static_cast<std::int64_t>(amount));
+  }
+
+  // So many bytes of a value, or of a task's arguments, come from another domain. Nobody reads it yet.
+  void note_arrival(Parcel& parcel, std::uint64_t bytes) {
+    add(parcel.maker_kind, sent_bytes, bytes);
+    if (!parcel.failed && 2 * bytes > parcel.total_bytes) parcel.marks = unread_copy;
+  }
+  // Returns its size if it has come from another domain, and this is its first reader here.
+  static std::uint64_t take_if_unread_copy(Parcel& parcel) {
+    if (parcel.failed) return 0;
+    const std::atomic_ref marks(parcel.marks);
+    return marks.load(relaxed) == unread_copy && marks.exchange(0, relaxed) != 0 ? parcel.total_bytes : 0;
   }
 
  private:
+  static constexpr std::uint8_t unread_copy = 2;  // the recorder's mark is 1
+
   std::span<OwnCount> words_;
 };
 

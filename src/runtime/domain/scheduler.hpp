@@ -61,11 +61,12 @@ struct WorkerState {
   OwnCount work_nanoseconds;
   OwnCount long_tasks;  // these two tell how fast the machine is
   OwnCount long_task_nanoseconds;
-  OwnCount network_nanoseconds;  // a worker's between tasks; and idle workers' while data came
+  OwnCount runtime_nanoseconds;  // between tasks, while it had one to go on to
   OwnCount unfinished;           // its share of the domain's count, which may be negative
   OwnCount parked;               // attaches that came before their set
   OwnCount attached_early;       // attaches at other domains that came before their set
   OwnCount overtaken;            // attaches that found no value, and then lost the race to the set
+  OwnCount path_nanoseconds;     // the longest chain of work that has ended here
   alignas(64) Bookmark bookmark;
 };
 

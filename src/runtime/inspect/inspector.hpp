@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/inspect/peek.hpp"
+#include "runtime/inspect/sampler.hpp"
 
 namespace troth::runtime {
 
@@ -17,6 +17,8 @@ class Inspector {
   nlohmann::json hot_promises();
   // Of the tasks that are running, or since a coroutine's last await.
   [[nodiscard]] double longest_task_seconds() const { return longest_task_seconds_; }
+
+  Sampler& sampler() { return sampler_; }
 
   nlohmann::json answer(const nlohmann::json& question);
 
@@ -40,6 +42,7 @@ class Inspector {
 
   const Domain& domain_;
   const Peek peek_;
+  Sampler sampler_{domain_};
   std::vector<ThreadRecord> threads_;
   Instant observed_at_;
   Instant moved_at_;  // when a task was last seen to have ended or suspended

@@ -197,11 +197,12 @@ Answer Conductor::totals() {
   return {{static_cast<std::uint64_t>(domain.total(&WorkerState::finished)), leaked, traffic.bytes_sent,
            traffic.packets_sent, domain.heap.peak_bytes(), balancer_.stolen(),
            static_cast<std::uint64_t>(domain.total(&WorkerState::work_nanoseconds)),
-           static_cast<std::uint64_t>(domain.total(&WorkerState::network_nanoseconds))},
+           static_cast<std::uint64_t>(domain.total(&WorkerState::runtime_nanoseconds))},
           {dealings.begin(), dealings.end()},
           "",
           Profile::sum_of(domain.profiles),
-          host_.opened_libraries()};
+          host_.opened_libraries(),
+          host_.moments(domain.index == 0 ? domain.clock.now() - started_at_ : Duration::max())};
 }
 
 // Marked tasks, and a group's results, cross its border only when all is quiet.
@@ -383,6 +384,7 @@ void Conductor::finish(const UnreadErrors& unread) {
                   dealings.evictions};
     groups_.add_to(totals);
     totals.libraries = total.libraries;
+    totals.moments = total.moments;
     totals.may_have_emitted = !is_group() && (dealings.letters != 0 || groups_.has_offered());
     is_group() ? ending_.finish(totals, total.libraries) : writer_.finish(totals);
   });

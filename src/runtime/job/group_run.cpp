@@ -63,7 +63,10 @@ ByteWriter GroupAccount::encode() const {
   ByteWriter out;
   out.put(std::array{totals.tasks, totals.leaked_promises, totals.network_bytes, totals.network_packets,
                      totals.unread_errors.count});
-  out.put(std::array{totals.work.count(), totals.path.count()});
+  // The work before a restore is known only by its tasks.
+  const double whole =
+      std::max<double>(1, totals.tasks) / std::max<double>(1, totals.tasks - totals.restored_tasks);
+  out.put(std::array{std::chrono::duration_cast<Duration>(totals.work * whole).count(), totals.path.count()});
   out.put(totals.operations);
   out.put(totals.evictions);
   out.put_all(totals.profile);

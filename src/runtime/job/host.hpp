@@ -12,6 +12,7 @@
 #include "launch/extent.hpp"
 #include "launch/groups.hpp"
 #include "launch/mail.hpp"
+#include "launch/spending.hpp"
 #include "runtime/domain/bytes.hpp"
 #include "runtime/domain/cell.hpp"
 #include "runtime/domain/service.hpp"
@@ -78,7 +79,7 @@ struct Totals {
   Duration work{};  // in tasks, during this attempt
   Duration path{};  // the longest chain of it that led to the result
   Burden burden;
-  Duration network{};  // of workers: moving data between tasks, or idle while it was on its way to them
+  Duration runtime{};  // of workers: between tasks, while they had one to go on to
   Duration run{};      // from when this attempt could run tasks
   UnreadErrors unread_errors;
   std::vector<std::uint64_t> profile;  // see domain/profile.hpp
@@ -87,6 +88,7 @@ struct Totals {
   Segments segments{};
   bool may_have_emitted = false;  // during this attempt
   OpenedLibraries libraries{};
+  launch::Moments moments{};
 };
 
 struct SavedPart {
@@ -170,6 +172,8 @@ class Host {
   // Those that this domain's tasks have opened so far, and those of the parts that it loaded. Any thread may
   // call these.
   virtual OpenedLibraries opened_libraries() { return {}; }
+  // Those of the last so long.
+  virtual launch::Moments moments(Duration /*span*/) { return {}; }
   virtual void inherit_libraries(const OpenedLibraries& /*earlier*/) {}
 
   // Returns what has been measured since the last call, and goes on measuring for `time`.

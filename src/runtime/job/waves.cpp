@@ -16,6 +16,7 @@ void merge(Answer& into, const Answer& more) {
   into.items.insert(into.items.end(), more.items.begin(), more.items.end());
   if (into.lines.size() < longest_text) into.lines += more.lines;
   into.libraries.merge(more.libraries);
+  launch::include(into.moments, more.moments);
 }
 
 std::uint32_t bit_of(Inquiry inquiry) { return 1U << static_cast<unsigned>(inquiry); }
@@ -48,6 +49,8 @@ void Waves::on_message(Message& message) {
   const auto inquiry = message.in.get<Inquiry>();
   if (message.topic == Topic::question) return pass_down(inquiry, message.in.get_all<Words>());
   Lane& wave = lane(inquiry);
+  if (inquiry == Inquiry::totals)
+    launch::include(wave.gathered.moments, message.in.get_all<launch::Moments>());
   merge(wave.gathered, {message.in.get<decltype(Answer::sums)>(), message.in.get_all<Words>(),
                         message.in.get_all<std::string>(), message.in.get_all<Words>(),
                         OpenedLibraries::decode(message.in)});
@@ -73,6 +76,7 @@ bool Waves::tend() {
     }
     ByteWriter& out = messenger_.begin(Topic::answer);
     out.put(inquiry);
+    if (inquiry == Inquiry::totals) out.put_all(total.moments);
     out.put(total.sums);
     out.put_all(total.items);
     out.put_all(total.lines);

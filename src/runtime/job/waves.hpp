@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "launch/spending.hpp"
 #include "runtime/job/opened_libraries.hpp"
 #include "runtime/promise/messenger.hpp"
 
@@ -70,6 +71,7 @@ struct Answer {
   std::string lines;  // joined, up to a limit
   Words columns;      // added, each to its like
   OpenedLibraries libraries{};
+  launch::Moments moments{};  // only for `totals`
 };
 
 class Waves {

@@ -42,7 +42,6 @@ Housekeeper::Housekeeper(Domain& domain, Host& host, const MakeTransport& make_t
       disk_worker_(
           domain, [&host](std::function<void()> work) { host.beside_background(std::move(work)); },
           options.restores),
-      network_wait_(domain, messenger_),
       clocks_(domain, messenger_, options.compares_clocks),
       last_spawns_(domain.scheduler.workers()) {
   if (!options.surveys) survey_.stop();
@@ -59,7 +58,7 @@ Housekeeper::Housekeeper(Domain& domain, Host& host, const MakeTransport& make_t
 
 std::optional<Poller> Housekeeper::make_poller(Dataflow& flow) {
   if (domain_.alone()) return std::nullopt;
-  return std::optional<Poller>(std::in_place, flow, messenger_, exchange_, network_wait_);
+  return std::optional<Poller>(std::in_place, flow, messenger_, exchange_);
 }
 
 void Housekeeper::pump(bool by_worker) {
@@ -77,7 +76,6 @@ void Housekeeper::step(bool by_worker) {
   const Instant now = domain.clock.now();
   advance_coarse_clock(domain, now);
   if (!domain.alone()) measure_network(now);
-  network_wait_.note_pulls(context_.thread(), now, exchange_.pulls().any());
   messenger_.dispatch([this](Message& message) { on_message(message); });
   restorer_.tend();
   if (now >= next_tick_) {

@@ -10,6 +10,7 @@
 #include "runtime/checkpoint/restorer.hpp"
 #include "runtime/job/conductor.hpp"
 #include "runtime/job/machine_survey.hpp"
+#include "runtime/node/clock_comparison.hpp"
 #include "runtime/node/poller.hpp"
 #include "runtime/node/rounds.hpp"
 
@@ -79,7 +80,6 @@ class Housekeeper {
   MachineSurvey survey_;
   BudgetWatch budget_watch_;
   DiskWorker disk_worker_;
-  NetworkWait network_wait_;
   ClockComparison clocks_;
   RoundChooser rounds_;
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick

@@ -17,12 +17,11 @@ constexpr std::size_t long_completion_bytes = 16 << 10;
 
 }  // namespace
 
-Poller::Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange, NetworkWait& network_wait)
+Poller::Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange)
     : flow_(flow),
       domain_(flow.domain()),
       messenger_(messenger),
       exchange_(exchange),
-      network_wait_(network_wait),
       is_worker_(&flow.thread() < std::to_address(domain_.scheduler.worker_threads().end())) {
   flow.take_port();
   driver_ = messenger.transport()->make_driver(flow.outlet().port(), flow.outlet());
@@ -54,7 +53,6 @@ bool Poller::drive() {
   // It frees what other threads have sent, and its cache counts as used. A worker trims when it is idle.
   if (any && !is_worker_ && domain_.budget.is_short()) flow_.trim();
   polling.store(false, std::memory_order_release);
-  if (std::exchange(work_came_, false)) network_wait_.note_arrival(flow_.thread());
   return any;
 }
 
@@ -88,7 +86,6 @@ void Poller::handle(const rma::Completion& completion) {
 
 void Poller::handle(Message& message) {
   if (message.topic >= first_queued_topic) return messenger_.queue(message);
-  work_came_ = work_came_ || message.topic <= Topic::value;
   if (message.topic == Topic::task) {
     on_task(flow_, exchange_.pulls(), message);
   } else if (message.topic == Topic::stolen) {

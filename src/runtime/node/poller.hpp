@@ -2,7 +2,6 @@
 // completions. Each thread of a domain's first node has its own, and none waits for another.
 #pragma once
 
-#include "runtime/node/gauges.hpp"
 #include "runtime/promise/exchange.hpp"
 
 namespace troth::runtime {
@@ -10,7 +9,7 @@ namespace troth::runtime {
 class Poller {
  public:
   // Requires: the domain is not alone.
-  Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange, NetworkWait& network_wait);
+  Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange);
 
   // Sends this thread's own chains.
   void flush() { driver_->flush(); }
@@ -27,10 +26,8 @@ class Poller {
   Domain& domain_;
   Messenger& messenger_;
   Exchange& exchange_;
-  NetworkWait& network_wait_;
   const bool is_worker_;
   std::unique_ptr<rma::Driver> driver_;
-  bool work_came_ = false;
 };
 
 }  // namespace troth::runtime

@@ -15,7 +15,6 @@
 #include "base/linux.hpp"
 #include "base/standard_streams.hpp"
 #include "base/text.hpp"
-#include "launch/backtrace.hpp"
 #include "launch/file_names.hpp"
 #include "launch/library_copies.hpp"
 #include "launch/result_room.hpp"
@@ -52,22 +51,6 @@ std::string name_problem(const report& result, DirectMail& mail) {
     if (mail.has_emitted(name)) return launch::shared_name_error(name);
   }
   return "";
-}
-
-// The report is kept in the catalog, so its size is bounded.
-nlohmann::json busiest_functions(const std::vector<std::uint64_t>& profile) {
-  constexpr std::size_t most = 8;
-  constexpr std::size_t longest_name = 200;
-  std::multimap<std::uint64_t, std::string_view, std::greater<>> by_time;
-  for (std::size_t kind = 0; kind < task_kinds().size(); ++kind)
-    by_time.emplace(profile.at(Profile::first_kind + kind), task_kinds()[kind].name);
-  nlohmann::json functions = nlohmann::json::array();
-  for (const auto& [nanoseconds, name] : by_time) {
-    if (nanoseconds == 0 || functions.size() == most) break;
-    functions.push_back({{"name", std::string(clip(launch::short_function_name(name), longest_name))},
-                         {"seconds", static_cast<double>(nanoseconds) * 1e-9}});
-  }
-  return functions;
 }
 
 }  // namespace
@@ -134,8 +117,11 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {
   }
   std::string unread;
   LockDeadlock locks(domain_, serving_thread);
-  for (Instant next_progress;;) {
-    poll(watched.data(), watched.size(), progress_interval.count());
+  for (Instant next_progress = domain_.clock.now() + progress_interval;;) {
+    Duration rest = progress_interval;
+    if (has_keeper()) rest = std::clamp(next_progress - domain_.clock.now(), {}, inspector_.sampler().tend());
+    const timespec timeout{0, std::min<Duration>(rest, progress_interval).count()};
+    ppoll(watched.data(), watched.size(), &timeout, nullptr);
     if (ended_.load()) return;
     // A thread that finds the heap full stops for good, and it may be the one that would have said so.
     if (domain_.has_failed()) failed(domain_.failure.data());
@@ -162,7 +148,7 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {
       }
     }
     if (const Instant now = domain_.clock.now(); now >= next_progress) {
-      next_progress = now + progress_interval * 9 / 10;
+      next_progress = now + progress_interval;
       tell_progress();
     }
   }
@@ -326,43 +312,43 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
   std::uint64_t workers = 0;
   for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
-  tell({{"type", "done"},
-        {"parts", domain_.progress.parts()},
-        {"text_file", "text"},
-        {"text_blob", files_.blob_of(files.size())},
-        {"files", files},
-        {"spread", segment_.describe(totals.segments)},
-        {"may_have_emitted", totals.may_have_emitted},
-        {"libraries", totals.libraries.list()},
-        {"tasks", totals.tasks},
-        {"restored_tasks", totals.restored_tasks},
-        {"leaked_promises", totals.leaked_promises},
-        {"unread_errors", {{"count", unread.count}, {"first", unread.first}}},
-        {"network_bytes", totals.network_bytes},
-        {"network_packets", totals.network_packets},
-        {"peak_heap_bytes", totals.peak_heap_bytes},
-        {"evicted_bytes", totals.evictions.evicted_bytes},
-        {"eviction_written_bytes", totals.evictions.written_bytes},
-        {"read_back_bytes", totals.evictions.read_bytes},
-        {"stolen_tasks", totals.stolen_tasks},
-        {"most_home_copies_sent", totals.burden.home.copies_sent},
-        {"most_home_operations", totals.burden.home.operations},
-        {"most_relay_copies_sent", totals.burden.relay.copies_sent},
-        {"most_relay_operations", totals.burden.relay.operations},
-        {"most_copies_received", totals.burden.relay.copies_received},
-        {"relayed_copies", totals.burden.relayed_copies},
-        {"bytes_read", totals.profile.at(0)},
-        {"functions", busiest_functions(totals.profile)},
-        {"remote_operations",
-         {{"atomics", totals.operations.atomics},
-          {"puts", totals.operations.puts},
-          {"gets", totals.operations.gets},
-          {"messages", totals.operations.messages}}},
-        {"workers", workers},
-        {"run_seconds", seconds(totals.run)},
-        {"work_seconds", seconds(totals.work)},
-        {"path_seconds", seconds(totals.path)},
-        {"network_seconds", seconds(totals.network)}});
+  nlohmann::json done = spending_of(totals.profile, totals.moments).figures();
+  done.update({{"type", "done"},
+               {"parts", domain_.progress.parts()},
+               {"text_file", "text"},
+               {"text_blob", files_.blob_of(files.size())},
+               {"files", files},
+               {"spread", segment_.describe(totals.segments)},
+               {"may_have_emitted", totals.may_have_emitted},
+               {"libraries", totals.libraries.list()},
+               {"tasks", totals.tasks},
+               {"restored_tasks", totals.restored_tasks},
+               {"leaked_promises", totals.leaked_promises},
+               {"unread_errors", {{"count", unread.count}, {"first", unread.first}}},
+               {"network_bytes", totals.network_bytes},
+               {"network_packets", totals.network_packets},
+               {"peak_heap_bytes", totals.peak_heap_bytes},
+               {"evicted_bytes", totals.evictions.evicted_bytes},
+               {"eviction_written_bytes", totals.evictions.written_bytes},
+               {"read_back_bytes", totals.evictions.read_bytes},
+               {"stolen_tasks", totals.stolen_tasks},
+               {"most_home_copies_sent", totals.burden.home.copies_sent},
+               {"most_home_operations", totals.burden.home.operations},
+               {"most_relay_copies_sent", totals.burden.relay.copies_sent},
+               {"most_relay_operations", totals.burden.relay.operations},
+               {"most_copies_received", totals.burden.relay.copies_received},
+               {"relayed_copies", totals.burden.relayed_copies},
+               {"remote_operations",
+                {{"atomics", totals.operations.atomics},
+                 {"puts", totals.operations.puts},
+                 {"gets", totals.operations.gets},
+                 {"messages", totals.operations.messages}}},
+               {"workers", workers},
+               {"run_seconds", seconds(totals.run)},
+               {"work_seconds", seconds(totals.work)},
+               {"path_seconds", seconds(totals.path)},
+               {"runtime_seconds", seconds(totals.runtime)}});
+  tell(done);
 }
 
 void ProcessHost::failed(std::string_view cause) {

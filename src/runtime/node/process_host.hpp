@@ -66,6 +66,7 @@ class ProcessHost final : public Host {
     if (libraries_ != nullptr) libraries_->inherit(earlier);
     if (const std::string error = error_if_changed(earlier); !error.empty()) domain_.fail(error);
   }
+  launch::Moments moments(Duration span) override { return inspector_.sampler().moments(span); }
   Lateness take_lateness(Duration time) override { return lateness_.take(time); }
   void value_lost(std::string_view error) override;
   void beside_background(std::function<void()> work) override;

@@ -170,7 +170,7 @@ void WorkerPool::hand_over_writing(Instant time) {
 
 WorkerPool::Own WorkerPool::enrol(Worker& worker, std::uint32_t thread) const {
   return {worker, thread, housekeeper_ != nullptr ? housekeeper_->make_poller(worker) : std::nullopt,
-          StealBackoff(domain_.scheduler.workers())};
+          StealBackoff(domain_.scheduler.workers()), now()};
 }
 
 bool WorkerPool::work(Own& own) {
@@ -204,12 +204,20 @@ bool WorkerPool::work(Own& own) {
       if (ends_run && holds) worker.outlet().port().release();
       use_network(own, time, false);
       const Instant pumped = now();
-      worker.thread().network_nanoseconds.add((pumped - time).count());
+      own.count_runtime(pumped);
       const Duration owed_to_tasks = holds ? work_for_each_pump * (pumped - time) : Duration{};
       next_pump = pumped + std::clamp<Duration>(owed_to_tasks, pump_interval, longest_run);
       if (ends_run) own.run = {pumped};
     }
   }
+}
+
+void WorkerPool::Own::count_runtime(Instant time) {
+  WorkerState& state = worker.thread();
+  const std::int64_t work = state.work_nanoseconds.get();
+  state.runtime_nanoseconds.add((time - counted_at).count() - (work - counted_work));
+  counted_at = time;
+  counted_work = work;
 }
 
 // Returns false if the pause has ended meanwhile.
@@ -227,7 +235,9 @@ Task* WorkerPool::search(Own& own) {
   Task* task = nullptr;
   if (!own.searching) {
     if (own.poller) send_posts(own);
-    own.backoff.begin_search(now());
+    const Instant time = now();
+    own.count_runtime(time);
+    own.backoff.begin_search(time);
     // A pusher that sees no searcher wakes a sleeper, so a search goes unannounced only while there is none.
     const bool may_be_quiet = !crowded_ && domain_.alone() && scheduler.sleepers() == 0;
     task = may_be_quiet ? spin(own, own.backoff.gap() + unannounced_spin) : nullptr;
@@ -265,6 +275,8 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
       time = now();
       backoff.end_search(time);
       own.run = {time};
+      own.counted_at = time;
+      own.counted_work = worker.thread().work_nanoseconds.get();
       return task;
     }
     if (last) return nullptr;

@@ -49,10 +49,14 @@ class WorkerPool {
     const std::uint32_t thread;
     std::optional<Poller> poller;  // only in the first node of a domain that has peers
     StealBackoff backoff;
+    Instant counted_at;  // since when it has had tasks, and has not counted the time between them
+    std::int64_t counted_work = 0;
     Run run{};
     Instant lookout_until{};       // the last lease that it asked for
     bool network_is_busy = false;  // its last poll brought something
     bool searching = false;        // the scheduler counts it as searching or asleep
+
+    void count_runtime(Instant time);
   };
   // What the progress thread is to wait for, beside Signals::wake_agent().
   struct Rest {

@@ -22,6 +22,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
   read_carried(flow, in, *task.arguments, shares);
   task.result = &result;
+  if (from != domain.index) flow.profile().add(spec.kind, Profile::moved_tasks, 1);
   route(flow, task);
   if (task.start_domain != domain.index) task.node = any_node;
   return {task, epoch};

@@ -1,6 +1,7 @@
 // Joins tasks to promises inside a domain: waiting, setting and waking. Each WorkerState's thread has one.
 #pragma once
 
+#include "runtime/domain/profile.hpp"
 #include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
@@ -20,6 +21,7 @@ class Dataflow : public ThreadContext {
   [[nodiscard]] WorkerState& thread() const { return thread_; }
   [[nodiscard]] std::uint32_t thread_number() const { return thread_number_; }
   [[nodiscard]] Transit& transit() const { return domain().uplink.transits[thread_number_]; }
+  [[nodiscard]] Profile profile() const { return {domain(), thread_number_}; }
   [[nodiscard]] const Task* successor() const { return successor_; }
 
   // Takes `arguments`. The caller gives the task its result.

@@ -146,6 +146,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   }
   const bool is_cold = header.cold != 0;
   if (header.pulled == 0 && !message.head_only && !is_cold) {
+    flow.profile().note_arrival(value, value.total_bytes);
     take_bulk(flow, value, message.in.rest(), message.block);
     return end_attach(flow, proxy, value, attach);
   }

@@ -135,6 +135,7 @@ void Pulls::begin(Dataflow& flow, std::unique_lock<SpinLock>& hold, Pull fresh) 
   for (const NamedBuffer& named : pull.names) {
     if (parcel.buffers()[named.index].owner == nullptr) missing.push_back(named);
   }
+  flow.profile().note_arrival(parcel, unbound_bytes(parcel));
   pull.runs = bind_unbound(flow, parcel, missing);
   for (const auto& [index, is_shared, name] : missing)
     arriving_.emplace(name, Arriving{id, parcel.buffers()[index]});

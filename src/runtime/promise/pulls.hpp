@@ -59,6 +59,7 @@ class Pulls {
   template <class Then>
   void receive(Dataflow& flow, Message& message, Parcel& parcel, const Landing& landing, const Then& done) {
     if (message.words[0] != 0) return borrow(flow, message, parcel, landing, done);
+    flow.profile().note_arrival(parcel, parcel.total_bytes);
     take_bulk(flow, parcel, message.in.rest(), message.block);
     done(flow);
   }

@@ -18,23 +18,30 @@ Meter::Meter(Domain& domain, std::uint32_t thread)
       thread_(domain.scheduler.threads()[thread]),
       thread_number_(thread),
       tracing_(static_cast<bool>(domain.attempt.write_trace)),
-      profile_(domain.profiles, thread) {}
+      profile_(domain, thread) {}
 
 void Meter::start_clock(const Task& task) {
   priority_ = task.spec.priority;
   ready_at_ = task.ready_at;
   causes_.reset();
-  bytes_read_ = 0;
+  bytes_read_ = copied_bytes_ = received_bytes_ = 0;
   if (usual_ == 0 || usual_ >= flush_nanoseconds) flush();
   began_ = domain_.clock.now();
+}
+
+void Meter::note_read(Parcel& parcel) {
+  bytes_read_ += parcel.total_bytes;
+  received_bytes_ += Profile::take_if_unread_copy(parcel);
 }
 
 void Meter::note_inputs(Task& task) {
   // Of the inputs that were set already, the one at the end of the longest chain came last, or nearly.
   const Parcel* latest = nullptr;
-  bytes_read_ += task.arguments->total_bytes;
-  for (const Parcel* const input : task.inputs()) {
-    bytes_read_ += input->total_bytes;
+  note_read(*task.arguments);
+  copied_bytes_ = task.arguments->body_bytes;
+  profile_.add(kind_number_, Profile::received_argument_bytes, received_bytes_);
+  for (Parcel* const input : task.inputs()) {
+    note_read(*input);
     if (latest == nullptr || input->path_nanoseconds > latest->path_nanoseconds) latest = input;
   }
   // Once a task is ready, `missing` is the position, from 1, of the input that it had to wait for last.
@@ -47,7 +54,12 @@ void Meter::stop_clock() {
   const std::uint64_t took = elapsed();
   thread_.work_nanoseconds.add(static_cast<std::int64_t>(took));
   const std::uint64_t unsampled = usual_ - 1 < short_nanoseconds && !tracing_ ? sample_period - 1 : 0;
-  profile_.add(kind_number_, took + unsampled * usual_, (1 + unsampled) * bytes_read_);
+  profile_.add(kind_number_, Profile::nanoseconds, took + unsampled * usual_);
+  profile_.add(kind_number_, Profile::segments, 1 + unsampled);
+  profile_.add(kind_number_, Profile::bytes_read, (1 + unsampled) * bytes_read_);
+  profile_.add(kind_number_, Profile::copied_bytes, (1 + unsampled) * copied_bytes_);
+  profile_.add(kind_number_, Profile::received_bytes, received_bytes_);
+  thread_.path_nanoseconds.set(std::max<std::int64_t>(thread_.path_nanoseconds.get(), path_ + took));
   if (took >= long_nanoseconds) {
     thread_.long_tasks.add(1);
     thread_.long_task_nanoseconds.add(static_cast<std::int64_t>(took));

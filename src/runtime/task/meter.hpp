@@ -33,9 +33,9 @@ class Meter {
   void note_start(Task& task) {
     if (timed_) note_inputs(task);
   }
-  void note_awaited(const Parcel& value) {
+  void note_awaited(Parcel& value) {
     if (!timed_) return;
-    bytes_read_ += value.total_bytes;
+    note_read(value);
     // A segment that began by resuming had waited for this. Whatever it awaits later was already set.
     if (!causes_) causes_ = {0, value.maker};
   }
@@ -64,6 +64,7 @@ class Meter {
   [[gnu::noinline]] void start_clock(const Task& task);
   [[gnu::noinline]] void stop_clock();
   [[gnu::noinline]] void note_inputs(Task& task);
+  [[gnu::noinline]] void note_read(Parcel& parcel);
 
   Domain& domain_;
   WorkerState& thread_;
@@ -81,6 +82,8 @@ class Meter {
   Instant began_;
   Profile profile_;
   std::uint64_t bytes_read_ = 0;
+  std::uint64_t copied_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
 
   // For the trace.
   std::optional<std::pair<std::uint64_t, std::uint64_t>> causes_;  // the parent, and the last input's maker

@@ -22,6 +22,24 @@ void refuse_late_task(detail::Invocation /*call*/) {
       "open the library in main");
 }
 
+// The tasks of a loop, and of spawn_split, go by the program's function, which is a template argument.
+std::string_view programs_name(std::string_view name) {
+  constexpr std::string_view own = "troth::detail::";
+  if (!name.starts_with(own)) return name;
+  for (const std::string_view wrapper : {"detail::Loop<", "detail::Reduction<", "detail::Splitter<"}) {
+    if (name.find(wrapper) == std::string_view::npos) continue;
+    std::string_view inner = name.substr(name.find(wrapper) + wrapper.size());
+    if (inner.starts_with('&')) inner.remove_prefix(1);
+    int depth = 0;
+    const auto* const end = std::ranges::find_if(inner, [&](char each) {
+      depth += each == '<' || each == '(' ? 1 : each == '>' || each == ')' ? -1 : 0;
+      return depth == 0 && each == ',';
+    });
+    return {inner.begin(), end};
+  }
+  return name.starts_with("troth::detail::Pieces<") ? "(a loop's results)" : name;
+}
+
 }  // namespace
 
 void close_task_kinds() {
@@ -50,7 +68,7 @@ std::string task_kinds_fingerprint(const std::vector<std::uintptr_t>& libraries)
 
 std::uint32_t troth::detail::register_kind(const TaskKind& kind) {
   if (runtime::late_kind) return *runtime::late_kind;
-  runtime::task_kinds().push_back(kind);
+  runtime::task_kinds().emplace_back(kind).name = runtime::programs_name(kind.name);
   return static_cast<std::uint32_t>(runtime::task_kinds().size() - 1);
 }
 

@@ -4,9 +4,10 @@
 #include <random>
 
 #include "cli/trace/trace_store.hpp"
+#include "control/diagnosis.hpp"
 #include "control/policy.hpp"
-#include "keeper/coordinator/attempts/efficiency.hpp"
 #include "keeper/coordinator/attempts/job_progress.hpp"
+#include "launch/spending.hpp"
 #include "runtime/domain/claimed_progress.hpp"
 
 namespace troth {
@@ -15,50 +16,83 @@ namespace {
 using keeper::Json;
 
 // A job that had 10 workers for 10 s.
-Json judged(const Json& measures) {
-  Json figures{{"workers", 10}, {"run_seconds", 10}, {"tasks", 1000}, {"path_seconds", 0.1}};
+Json judged(const Json& measures, const keeper::Usage& usage = {}) {
+  Json figures{{"workers", 10}, {"machines", 2}, {"run_seconds", 10}, {"tasks", 1000}, {"path_seconds", 0.1}};
   figures.update(measures);
-  keeper::judge_efficiency(figures);
+  keeper::diagnose(figures, usage);
   return figures;
 }
 
-bool advises(const Json& measures, std::string_view words) {
-  return judged(measures)["advice"].get<std::string>().find(words) != std::string::npos;
+bool advises(const Json& job, std::string_view words) {
+  return job["advice"].get<std::string>().find(words) != std::string::npos;
 }
 
-TEST(Efficiency, AdviceNamesWhatLimitsTheJob) {
-  EXPECT_TRUE(advises({{"work_seconds", 90}},
-                      "would probably help: the workers were busy, and there is work for up to 900"));
-  EXPECT_TRUE(advises({{"work_seconds", 90}, {"path_seconds", 9}}, "would not help: the critical path"));
-  EXPECT_TRUE(advises({{"work_seconds", 90}, {"path_seconds", 6}}, "would help little: the critical path"));
-  EXPECT_TRUE(
-      advises({{"work_seconds", 30}, {"network_seconds", 50}}, "50% of the time went to the network"));
-  EXPECT_TRUE(advises({{"work_seconds", 30}, {"network_seconds", 10}}, "idle 60% of the time"));
-  EXPECT_TRUE(advises({{"work_seconds", 30}, {"tasks", 3e8}}, "at 100 ns each"));
-  EXPECT_TRUE(advises({{"work_seconds", 1}, {"run_seconds", 0.1}}, "took only 0.10 s"));
+// Two domains of 5 workers, each of which goes round its own states.
+Json seen_in(const std::vector<launch::Moment>& first, const std::vector<launch::Moment>& second) {
+  launch::Spending sum;
+  for (const auto& states : {first, second}) {
+    launch::Spending own{.names = {{7, "step"}}};
+    for (std::size_t tick = 0; tick < 100; ++tick) {
+      launch::Moment& moment = own.moments.emplace_back(states[tick % states.size()]);
+      moment.tick = static_cast<std::int64_t>(tick);
+      moment.workers = 5;
+    }
+    sum.include(Json(own));
+  }
+  Json figures = sum.figures();
+  figures["work_seconds"] = 50;
+  return figures;
 }
 
-TEST(Efficiency, BusyWorkersAreNotEnoughToAdviseMoreMachines) {
-  const auto advice_with = [](const keeper::Usage& usage) {
-    Json figures{
-        {"workers", 10}, {"run_seconds", 10}, {"work_seconds", 90}, {"tasks", 1000}, {"path_seconds", 0.1}};
-    keeper::judge_efficiency(figures, usage);
-    return figures["advice"].get<std::string>();
-  };
+TEST(Efficiency, IdlenessIsBesideAQueueOnlyIfBothCameAtOnce) {
+  const launch::Moment idle{.idle = 5};
+  const launch::Moment full{.queued = 100, .kind = 7};
+  const Json at_once = judged(seen_in({full, idle}, {idle, full}));
+  EXPECT_DOUBLE_EQ(at_once["time"]["queued"], 50);
+  EXPECT_TRUE(advises(at_once, "another machine had tasks queued, mostly while step ran"));
+  EXPECT_DOUBLE_EQ(judged(seen_in({full, idle}, {full, idle}))["time"]["queued"], 0);
+  EXPECT_TRUE(advises(judged(seen_in({{.queued = 100, .tied = 90}}, {idle})), "Drop .pinned"));
+  EXPECT_TRUE(advises(judged(seen_in({{.held = 100}}, {idle})), "held back for memory"));
+}
+
+TEST(Efficiency, TheCriticalPathExplainsNoMoreIdlenessThanItLasts) {
+  Json figures = seen_in({{.kind = 7}}, {{.idle = 5}});
+  figures["path_seconds"] = 2;
+  EXPECT_DOUBLE_EQ(judged(figures)["time"]["chain"], 10);
+  EXPECT_DOUBLE_EQ(judged(figures)["time"]["values"], 40);
+  EXPECT_FALSE(advises(judged(figures), "critical path"));
+  figures["path_seconds"] = 9;
+  EXPECT_TRUE(advises(judged(figures), "mostly while step ran: the critical path is 90% of the run"));
+}
+
+TEST(Efficiency, TrafficIsBlamedOnlyIfTimeWentToIt) {
+  Json figures = seen_in({{}}, {{.idle = 5}});
+  figures.update({{"network_bytes", 3e9}, {"network_packets", 1e4}});
+  figures["functions"] = {{{"name", "make"}, {"sent_bytes", 3e9}},
+                          {{"name", "use"}, {"received_bytes", 3e9}}};
+  EXPECT_TRUE(advises(judged(figures), "3.0 GB of what make made went to other machines, and use read"));
+  figures["functions"][1]["received_argument_bytes"] = 2e9;
+  EXPECT_TRUE(advises(judged(figures), "Tasks of use took 2.0 GB to other machines as arguments"));
+  figures["network_packets"] = 1e7;
+  EXPECT_TRUE(advises(judged(figures), "10000000 small packets"));
+  figures["awaits_client"] = true;
+  EXPECT_EQ(judged(figures)["advice"], "");
+  figures.update({{"awaits_client", false}, {"work_seconds", 90}});
+  EXPECT_EQ(judged(figures)["advice"],
+            "The workers were busy, and the critical path leaves work for up to 900.");
+}
+
+TEST(Efficiency, TimeInTasksMayBeWastedToo) {
+  const Json busy{{"work_seconds", 90}};
+  EXPECT_TRUE(advises(judged(busy, {.cpu_seconds = 95, .system_seconds = 5}), "were busy, and"));
   EXPECT_TRUE(
-      advice_with({.cpu_seconds = 95, .system_seconds = 5}).starts_with("More machines would probably help"));
-  EXPECT_NE(advice_with({.cpu_seconds = 95, .system_seconds = 60}).find("kernel took 60%"),
-            std::string::npos);
-  EXPECT_NE(advice_with({.cpu_seconds = 300}).find("threads of their own"), std::string::npos);
-  EXPECT_NE(advice_with({.cpu_seconds = 300, .early_cpu_seconds = 205}).find("probably help"),
-            std::string::npos);
-  EXPECT_NE(advice_with({.cpu_seconds = 9}).find("only 10% of their time"), std::string::npos);
-  EXPECT_TRUE(advises({{"work_seconds", 90}, {"bytes_read", 450e9}}, "5.0 GB for each second"));
+      advises(judged(busy, {.cpu_seconds = 95, .system_seconds = 60}), "at least 50% of the workers'"));
+  EXPECT_TRUE(advises(judged(busy, {.cpu_seconds = 300}), "threads of their own"));
+  EXPECT_TRUE(advises(judged(busy, {.cpu_seconds = 300, .early_cpu_seconds = 205}), "were busy, and"));
+  EXPECT_TRUE(advises(judged(busy, {.cpu_seconds = 9}), "at most 10% of their time"));
+  const Json tiny = Json::array({{{"name", "leaf"}, {"seconds", 90}, {"segments", 3e8}}});
   EXPECT_TRUE(
-      advises({{"work_seconds", 90}, {"bytes_read", 135e9}}, "second machine may slow it: if a tenth"));
-  EXPECT_TRUE(advises({{"work_seconds", 90}, {"bytes_read", 135e9}, {"machines", 2}}, "probably help"));
-  EXPECT_TRUE(
-      advises({{"work_seconds", 90}, {"tasks", 9e7}}, "second machine may slow it: tasks take 1.0 us"));
+      advises(judged({{"work_seconds", 90}, {"tasks", 3e8}, {"functions", tiny}}), "leaf take 300 ns each"));
 }
 
 TEST(JobProgress, TheEndIsJudgedByThisAttemptsPace) {
@@ -144,7 +178,7 @@ TEST(Efficiency, ParallelismCountsTheWorkBeforeTheCheckpoint) {
 
 TEST(Efficiency, AnOlderProgramGetsNoAdvice) {
   Json figures{{"work_seconds", 1}, {"path_seconds", 1}};
-  keeper::judge_efficiency(figures);
+  keeper::diagnose(figures);
   EXPECT_FALSE(figures.contains("advice"));
 }
 

@@ -216,7 +216,7 @@ class ReportTest(PatientTest):
         report = self.report_of("chain", 50)
         self.assertGreaterEqual(report["path_seconds"], 0.5)
         self.assertLess(report["parallelism"], 2)
-        self.assertIn("would not help: the critical path", report["advice"])
+        self.assertIn("no task to run, mostly while", report["advice"])
         self.assertIn(report["advice"], self.attempt("wait", "--dir", self.dir, report["id"])[2])
 
     def test_time_is_given_by_function(self) -> None:
@@ -224,7 +224,7 @@ class ReportTest(PatientTest):
         self.assertEqual(report["functions"][0]["name"], "nap")
         self.assertGreaterEqual(report["functions"][0]["seconds"], 0.6)
         self.assertLessEqual(report["system_seconds"], report["cpu_seconds"])
-        self.assertRegex(self.attempt("wait", "--dir", self.dir, report["id"])[2], r"system time\n.*\d% nap")
+        self.assertRegex(self.attempt("wait", "--dir", self.dir, report["id"])[2], r"% in tasks.*\n.*\d% nap")
 
     def test_an_unread_error_is_printed(self) -> None:
         self.assertIn("singular", self.attempt("wait", "--dir", self.dir, self.admit("unread", 1))[2])
@@ -264,6 +264,8 @@ class ReportTest(PatientTest):
         self.assertGreaterEqual(report["work_seconds"], 2)
         self.assertGreater(report["idle_seconds"], report["work_seconds"])
         self.assertGreater(report["parallelism"], 2)
+        self.assertGreater(report["time"]["queued"], report["work_seconds"])
+        self.assertIn("beside pinned tasks", report["advice"])
 
     def test_moving_large_values_is_network_time(self) -> None:
         report = self.report_of("ship", 30)

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
+#include "control/diagnosis.hpp"
 #include "control/variables_file.hpp"
-#include "keeper/coordinator/attempts/efficiency.hpp"
 #include "keeper/coordinator/stored_job.hpp"
 
 namespace troth::keeper {
@@ -419,7 +419,7 @@ Json Job::final_figures() const {
   figures["machines"] = own_machines().size();
   double restored_work = current_->progress().at_start().work_seconds;
   if (!figures["groups"].is_null()) span_all_attempts(figures, usage, std::exchange(restored_work, 1e-9));
-  judge_efficiency(figures, usage, restored_work);
+  diagnose(figures, usage, restored_work);
   return figures;
 }
 

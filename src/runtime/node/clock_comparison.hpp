@@ -1,40 +1,10 @@
-// What an agent measures for those who study a job: the time lost to the network, and the skew of clocks.
+// Measures the skew of clocks, for a trace.
 #pragma once
 
 #include "runtime/domain/overlay.hpp"
 #include "runtime/promise/messenger.hpp"
 
 namespace troth::runtime {
-
-// Adds up the time that workers were idle while a task or a value was on its way to them. A message counts as
-// having been on its way for half a round trip, and a large value for as long as it is being fetched. Any
-// thread that polls may call it.
-class NetworkWait {
- public:
-  NetworkWait(Domain& domain, const Messenger& messenger) : domain_(domain), messenger_(messenger) {}
-
-  void note_arrival(WorkerState& thread) { count(thread, messenger_.traffic().round_trip / 2); }
-  // Call at every step of the housekeeper.
-  void note_pulls(WorkerState& thread, Instant now, bool pulling) {
-    const Instant before = std::exchange(looked_at_, now);
-    if (std::exchange(pulling_, pulling)) count(thread, now - before);
-  }
-
- private:
-  void count(WorkerState& thread, Duration longest) {
-    const std::uint32_t idle = domain_.scheduler.idle_workers();
-    if (idle == 0) return;
-    const Instant now = domain_.clock.now();
-    const Instant before = counted_until_.exchange(now, std::memory_order_relaxed);
-    thread.network_nanoseconds.add(std::clamp(now - before, {}, longest).count() * idle);
-  }
-
-  Domain& domain_;
-  const Messenger& messenger_;
-  std::atomic<Instant> counted_until_{};
-  Instant looked_at_;
-  bool pulling_ = false;
-};
 
 // Writes to the trace how this domain's clock compares with its parent's. It never wakes the agent.
 class ClockComparison {

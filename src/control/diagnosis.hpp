@@ -1,0 +1,15 @@
+// Says from a job's figures where its time went, and what would save some. The report, `troth why` and the
+// dashboard all show these words. See docs/debugging.md for the rules, and journal/why-a-job-is-slow.md.
+#pragma once
+
+#include "control/records.hpp"
+
+namespace troth::keeper {
+
+// Adds `time`, `advice` and what follows from them to the figures of `done`, if it measured enough.
+void diagnose(Json& figures, const Usage& usage = {}, double restored_work_seconds = 0);
+
+// None unless the job has been diagnosed.
+[[nodiscard]] Names describe_diagnosis(const Json& job);
+
+}  // namespace troth::keeper
