@@ -48,6 +48,11 @@ def files_with(text: str, folder: pathlib.Path) -> list[pathlib.Path]:
     return sorted(map(pathlib.Path, found.splitlines()))
 
 
+def entries(out: pathlib.Path) -> list[pathlib.Path]:
+    """All that is in a job's `--out`, but for the list of names that some jobs keep there."""
+    return [entry for entry in out.glob("*") if not (entry.match(".troth-*.names") and entry.is_file())]
+
+
 def decay(file: pathlib.Path) -> None:
     """Changes the last byte as a disk would, leaving the file's size and time."""
     before = file.stat()

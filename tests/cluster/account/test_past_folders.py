@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from account.test_pasts import PastCase
-from harness import decay, eventually
+from harness import decay, entries, eventually
 from mail.test_mail import PEN_PAL
 
 
@@ -36,8 +36,7 @@ class FolderTest(PastCase):
         return [file for file in self.kept("a") if result.partition("@")[2] in file.name]
 
     def files(self) -> dict[str, bytes]:
-        (names,) = self.shared.glob(".troth-*.names")
-        return {file.name: file.read_bytes() for file in self.shared.iterdir() if file != names}
+        return {file.name: file.read_bytes() for file in entries(self.shared)}
 
     def assert_folder_has(self, files: dict[str, bytes]) -> None:
         self.assertEqual(self.files(), {"notes": b"the user's", **files})

@@ -2,13 +2,13 @@
 
 import pathlib
 
-from harness import BIN, ClusterTest
+from harness import BIN, ClusterTest, entries
 
 ENVOY = BIN.parent / "tests/envoy"
 
 
 def contents(folder: pathlib.Path) -> dict[str, str]:
-    return {file.name: file.read_text() if file.is_file() else "a folder" for file in folder.glob("*")}
+    return {file.name: file.read_text() if file.is_file() else "a folder" for file in entries(folder)}
 
 
 class EnvoyCase(ClusterTest):

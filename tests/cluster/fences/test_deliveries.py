@@ -3,7 +3,7 @@
 import shutil
 
 from envoys import EnvoyCase, contents
-from harness import BIN, eventually
+from harness import BIN, entries, eventually
 
 
 class DeliveryTest(EnvoyCase):
@@ -35,7 +35,7 @@ class DeliveryTest(EnvoyCase):
         self.assert_has_files_of(job := self.reply("new"), "new")
         (self.orders / "held").unlink()
         eventually("the writer has gone on", (self.orders / "passed").exists)
-        eventually("it has ended", lambda: not list(self.out.glob(".troth-*")))
+        eventually("it has ended", lambda: not any(file.name.startswith(".") for file in entries(self.out)))
         self.assert_has_files_of(job, "new")
 
     def test_a_cancelled_job_writes_nothing_more(self) -> None:

@@ -8,7 +8,7 @@ import shutil
 import struct
 import subprocess
 
-from harness import BIN, PATIENCE_SECONDS, ClusterTest, decay, eventually
+from harness import BIN, PATIENCE_SECONDS, ClusterTest, decay, entries, eventually
 from lives.test_set_aside import SetAsideCase
 
 PEN_PAL = BIN.parent / "tests/pen_pal"
@@ -44,7 +44,7 @@ class MailCase(ClusterTest):
         eventually("each is answered", lambda: self.job(job).get("emitted_files") == self.turns)
 
     def written(self) -> dict[str, bytes]:
-        return {file.name: file.read_bytes() for file in self.out.iterdir()}
+        return {file.name: file.read_bytes() for file in entries(self.out)}
 
     def echoes(self) -> dict[str, bytes]:
         return {f"out-{turn}": message(turn) for turn in range(self.turns)}
