@@ -293,7 +293,7 @@ class OwnCatalogCase(TimelineCase):
 
     def back_up(self) -> None:
         for name in self.holders:
-            spare = shutil.ignore_patterns("reserve-*", "*.tmp", ".*")
+            spare = shutil.ignore_patterns("reserve-*", "*.tmp", "*.new", ".*")
             shutil.copytree(self.folder(name) / "catalog", self.scratch / name, ignore=spare)
 
     def restart_holders(self, restores: bool) -> None:
