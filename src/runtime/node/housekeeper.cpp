@@ -9,7 +9,6 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
-constexpr Duration least_patience = std::chrono::microseconds(50);
 constexpr Duration most_patience = std::chrono::milliseconds(1);
 // A scan takes cache lines from every busy worker, so with more of them it comes less often.
 constexpr Duration scan_interval_each = std::chrono::microseconds(12);
@@ -153,15 +152,15 @@ void Housekeeper::measure_network(Instant now) {
     }
   }
 
-  // In a round, chains have had their wait by the time that they are flushed.
-  const bool all_busy = scheduler.idle_workers() == 0 && !uplink.has_rounds();
+  // On a fast network a wait would last for the next task, which is many trips. In a round, chains have had
+  // theirs by the time that they are flushed.
+  const bool all_busy = slow && scheduler.idle_workers() == 0 && !uplink.has_rounds();
   if (all_busy) {
     if (now < next_scan_) return;
     next_scan_ = now + scheduler.workers() * scan_interval_each;
   }
   const bool short_of_work = !all_busy || scheduler.ready_tasks() < scheduler.workers();
-  const Duration patience =
-      short_of_work ? Duration{} : std::clamp(traffic.round_trip / 2, least_patience, most_patience);
+  const Duration patience = short_of_work ? Duration{} : std::min(traffic.round_trip / 2, most_patience);
   if (uplink.patience.load(std::memory_order_relaxed) != patience)
     uplink.patience.store(patience, std::memory_order_relaxed);
   if (const std::int64_t top = patience != Duration{} ? scheduler.top() : 0;

@@ -12,6 +12,7 @@
 #include "base/require.hpp"
 #include "runtime/guest/libraries.hpp"
 #include "runtime/inspect/crash.hpp"
+#include "runtime/node/courtesy.hpp"
 #include "runtime/node/prefaulter.hpp"
 #include "runtime/node/spin_brake.hpp"
 #include "runtime/node/standby.hpp"
@@ -23,6 +24,7 @@ namespace {
 constexpr unsigned default_float_mode = 0x1f80;
 
 thread_local CoreMap::Tenant* own_tenant = nullptr;
+thread_local Courtesy courtesy;
 
 void futex(std::atomic<std::uint32_t>& word, int operation, std::uint32_t value) {
   syscall(SYS_futex, &word, operation, value, nullptr, nullptr, 0);
@@ -96,8 +98,14 @@ void Threads::relax(Instant since, Instant /*until*/) {
 
 // It may give a whole time slice to another program. With no network, only a worker is worth that.
 void Threads::yield() {
-  if (!domain_.alone() || wakeups_.parked() > domain_.scheduler.sleepers()) std::this_thread::yield();
+  const Instant began = domain_.clock.now();
+  const bool worker_waits = wakeups_.parked() > domain_.scheduler.sleepers();
+  if (!worker_waits && (domain_.alone() || !courtesy.may_yield(began))) return;
+  std::this_thread::yield();
+  courtesy.note_yield(began, domain_.clock.now());
 }
+
+bool Threads::may_spin() { return courtesy.may_spin(domain_.clock.now()); }
 
 // An unfinished line, since the keeper ends a node without notice.
 void Threads::prepare_to_sleep() { (void)std::fflush(stdout); }

@@ -75,6 +75,7 @@ class Threads final : private Processor {
 
   void relax(Instant since, Instant until) override;
   void yield() override;
+  bool may_spin() override;
   void prepare_to_sleep() override;
 
   Domain& domain_;

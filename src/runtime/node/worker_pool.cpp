@@ -34,15 +34,26 @@ constexpr microseconds unattended{600};
 // While workers fill every core, each of its looks stops one of them. So it looks less and less often.
 constexpr microseconds longest_gap{4000};
 constexpr microseconds soon{300};
+constexpr microseconds two_wakeups{100};
 constexpr std::uint64_t least_bulk_bytes = 128 << 10;
 // The kernel often wakes a thread on the waker's core. Behind a spinner it would wait out a whole time slice.
 constexpr microseconds yield_interval{30};
 
 }  // namespace
 
-// Whether a worker sleeps, and none is looking for work and so watching the network.
+// Whether a worker is idle, and none of the first node is looking for work and so watching the network.
 bool WorkerPool::has_free_core() const {
-  return domain_.scheduler.sleepers() != 0 && !domain_.scheduler.anyone_searching();
+  const Scheduler& scheduler = domain_.scheduler;
+  if (scheduler.is_one_node()) return scheduler.sleepers() != 0 && !scheduler.anyone_searching();
+  return scheduler.idle_workers() != 0 &&
+         std::ranges::none_of(
+             scheduler.threads().first(scheduler.workers_each_node()),
+             [](const WorkerState& one) { return one.state.load() == WorkerState::searching; });
+}
+
+// A kind that has yet to be timed counts as long.
+Duration WorkerPool::usual_time(const Task& task) const {
+  return Duration(domain_.kinds[task.spec.kind].nanoseconds.load(std::memory_order_relaxed) - 1);
 }
 
 // Whoever keeps house may be slow, so nobody waits for a turn.
@@ -86,19 +97,22 @@ bool WorkerPool::begin_round(Instant time) {
   return true;
 }
 
-// What has been posted waits behind `task` while the run's tasks are brief on average. A kind that has yet to
-// be timed counts as long.
+// What has been posted waits behind `task` only while the run's tasks are brief on average, since a packet
+// costs as much as one of those.
 void WorkerPool::pace_posts(Own& own, const Task& task) {
   rma::Port& port = own.worker.outlet().port();
   if (has_rounds()) return port.release();
-  const Duration usual(domain_.kinds[task.spec.kind].nanoseconds.load(std::memory_order_relaxed) - 1);
+  const Duration usual = usual_time(task);
+  if (!own.poller) {
+    if (usual >= pump_interval && port.has_posts()) domain_.signals.wake_agent();
+    return;
+  }
   ++own.run.tasks;
   own.run.slack += brief_task - usual;
   if (own.run.slack >= Duration{} && usual < longest_run)
     return port.hold(own.run.began + longest_run, task.spec.priority);
   own.run.slack = {};
-  port.release();
-  if (usual >= pump_interval && send_posts(own)) hand_over_writing(now());
+  if (send_posts(own)) hand_over_writing(now());
 }
 
 // Peers that are near may be waiting for these posts. If they went only when the work ran out, each side
@@ -128,8 +142,8 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
   std::atomic<Instant>& pumped_at = shared_.worker_pumped_at;
   const Duration unwatched = time - pumped_at.load(std::memory_order_relaxed);
   if (!own.poller) {
-    const bool needed = own.worker.outlet().port().has_posts() && unwatched > 2 * pump_interval &&
-                        !shared_.agent_rung.load(std::memory_order_relaxed);
+    const bool needed = unwatched > 2 * pump_interval && !shared_.agent_rung.load(relaxed) &&
+                        (own.worker.outlet().port().has_posts() || (idle && is_unwatched()));
     if (needed) domain_.signals.wake_agent();
     return;
   }
@@ -187,7 +201,7 @@ bool WorkerPool::work(Own& own) {
     if (task == nullptr) task = search(own);
     if (task == nullptr) return !shared_.stopping.load();
     own.backoff.count_task();
-    if (own.poller) pace_posts(own, *task);
+    if (networked) pace_posts(own, *task);
     worker.run(*task);
     if (charges_tasks) [[unlikely]]
       processor_.charge_task();
@@ -247,7 +261,7 @@ Task* WorkerPool::search(Own& own) {
   }
   do {
     const bool slow_network = domain_.uplink.slow.load(std::memory_order_relaxed);
-    const bool spins = !crowded_ && !has_rounds();
+    const bool spins = !crowded_ && !has_rounds() && processor_.may_spin();
     task = spin(own, !spins ? Duration{} : slow_network ? short_spin : long_spin);
     if (task == nullptr && spins && !slow_network) task = watch_network(own);
     if (own.poller) end_lookout(own);
@@ -255,8 +269,9 @@ Task* WorkerPool::search(Own& own) {
   if (task == nullptr) return nullptr;
   own.searching = false;
   scheduler.end_search(own.thread);
-  // The agent's thread may have left the network to this worker. On a fast one the call would cost too much.
-  if (domain_.uplink.slow.load(std::memory_order_relaxed) && left_to_workers_.load() && has_free_core())
+  // The agent's thread may have left the network to this worker. On a fast one, a short task is over sooner.
+  if ((domain_.uplink.slow.load(relaxed) || usual_time(*task) >= two_wakeups) && !domain_.alone() &&
+      is_unwatched())
     domain_.signals.wake_agent();
   return task;
 }
@@ -290,7 +305,7 @@ Task* WorkerPool::spin(Own& own, Duration limit) {
 
 // One idle worker of the first node spins on for a while, unless the agent needs rest to relieve memory.
 Task* WorkerPool::watch_network(Own& own) {
-  const auto may_watch = [&] { return !domain_.budget.is_short(); };
+  const auto may_watch = [&] { return !domain_.budget.is_short() && processor_.may_spin(); };
   if (!own.poller || !may_watch() || watching_.exchange(true)) return nullptr;
   const Instant give_up = now() + watch_time;
   Task* task = nullptr;
@@ -311,7 +326,7 @@ bool WorkerPool::fall_asleep(Own& own) {
     return false;
   }
   // The agent may be waiting for the domain to go idle, or counting on this worker to watch the network.
-  const bool was_watching = housekeeper_ != nullptr && !domain_.alone() && !scheduler.anyone_searching();
+  const bool was_watching = housekeeper_ != nullptr && !domain_.alone() && has_free_core();
   if (was_watching) shared_.worker_pumped_at.store({}, std::memory_order_relaxed);
   const bool all_at_rest = scheduler.sleepers() + domain_.budget.blocked_tasks() == scheduler.workers();
   if (all_at_rest || (has_rounds() ? is_round_done() : was_watching && !crowded_))
@@ -329,16 +344,16 @@ WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
   }
   const Instant time = now();
   if (has_rounds() && !domain_.has_failed()) {
-    left_to_workers_.store(false);
+    shared_.left_to_workers.store(false);
     return {round_ends_at_.load(std::memory_order_relaxed), is_round_done()};
   }
   // First, so that a worker that stops searching either sees this or is seen to have stopped.
-  left_to_workers_.store(true);
+  shared_.left_to_workers.store(true);
   // What arrives could start at once on a free core, so it must not wait for a busy worker to pass by.
   const bool attended = !crowded_ &&
                         time - shared_.worker_pumped_at.load(std::memory_order_relaxed) < unattended &&
                         !has_free_core();
-  left_to_workers_.store(attended);
+  shared_.left_to_workers.store(attended);
   const bool undisturbed = (attended || crowded_) && domain_.scheduler.sleepers() == 0;
   gap_ = undisturbed ? std::min<Duration>(2 * gap_, longest_gap) : Housekeeper::tick;
   if (attended) {

@@ -20,6 +20,8 @@ class Processor {
   // Between two looks of a spin. It may take until there is something to find, but not past `until`.
   virtual void relax(Instant since, Instant until) = 0;
   virtual void yield() {}
+  // False while another program wants the core.
+  virtual bool may_spin() { return true; }
   virtual void prepare_to_sleep() {}
   // There is a task that this worker failed to take, perhaps because another thread has its queue locked.
   virtual void back_off() {}
@@ -34,6 +36,7 @@ class WorkerPool {
   struct Shared {
     alignas(64) std::atomic<Instant> worker_pumped_at;
     alignas(64) std::atomic<bool> agent_rung{false};
+    std::atomic<bool> left_to_workers{false};  // the progress thread is not watching the network
     std::atomic<bool> stopping{false};
     std::atomic<std::uint32_t> sleepers_after_round{1};
   };
@@ -99,6 +102,8 @@ class WorkerPool {
   Task* watch_network(Own& own);
   bool fall_asleep(Own& own);
   [[nodiscard]] bool has_free_core() const;
+  [[nodiscard]] bool is_unwatched() const { return shared_.left_to_workers.load() && has_free_core(); }
+  [[nodiscard]] Duration usual_time(const Task& task) const;
   bool is_lookout(Own& own, Instant time);
   void end_lookout(const Own& own);
   void pace_posts(Own& own, const Task& task);
@@ -118,9 +123,8 @@ class WorkerPool {
   alignas(64) std::atomic<Instant> lookout_until_{};
   std::atomic<Instant> round_ends_at_{};
   alignas(64) std::atomic<Instant> house_kept_at_{};
-  SpinLock housekeeper_lock_;                 // guards *housekeeper_, which no task or value waits for
-  std::atomic<bool> left_to_workers_{false};  // the housekeeper's thread is not watching the network
-  std::atomic<bool> watching_{false};         // a worker is in watch_network()
+  SpinLock housekeeper_lock_;          // guards *housekeeper_, which no task or value waits for
+  std::atomic<bool> watching_{false};  // a worker is in watch_network()
 };
 
 }  // namespace troth::runtime

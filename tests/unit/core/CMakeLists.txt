@@ -5,7 +5,7 @@ troth_test(lateness_probe_test SOURCES lateness_probe_test.cpp LIBRARIES troth::
 troth_test(queues_test SOURCES queues_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(machine_choice_test SOURCES machine_choice_test.cpp LIBRARIES troth::troth)
 troth_test(frontier_test SOURCES frontier_test.cpp LIBRARIES troth::troth)
-troth_test(spin_brake_test SOURCES spin_brake_test.cpp LIBRARIES troth::troth)
+troth_test(spin_brake_test SOURCES spin_brake_test.cpp courtesy_test.cpp LIBRARIES troth::troth)
 troth_test(standstill_test SOURCES standstill_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(prefaulter_test SOURCES prefaulter_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(link_index_test SOURCES link_index_test.cpp LIBRARIES troth::troth troth_memory)
