@@ -3,6 +3,7 @@
 #pragma once
 
 #include "runtime/promise/exchange.hpp"
+#include "runtime/promise/messenger.hpp"
 
 namespace troth::runtime {
 
