@@ -6,6 +6,7 @@
 
 #include "runtime/domain/names.hpp"
 #include "runtime/domain/profile.hpp"
+#include "runtime/domain/routes.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -73,6 +74,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   const auto unclaimed_spawns = carve<std::atomic<std::uint64_t>>(rest, peers);
   const auto leases = carve<Windows::Lease>(rest, peers);
   const auto dropped_copies = carve<std::atomic<std::uint32_t>>(rest, peers != 0 ? CacheSize::remembered : 0);
+  Routes* const routes = peers != 0 ? carve<Routes>(rest, 1).data() : nullptr;
   const bool has_relays = Overlay(attempt.topology.domains(), index).has_relays();
   const auto relays =
       carve<Window::Word>(rest, has_relays ? Windows::relay_windows * Windows::relay_words : 0);
@@ -94,6 +96,7 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
              .region = zeroed,
              .heap = heap,
              .kinds = kinds,
+             .routes = routes,
              .profiles = profiles,
              .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
              .bindings = Bindings(bindings),

@@ -34,6 +34,7 @@
 namespace troth::runtime {
 
 class DirectInputs;
+struct Routes;
 
 // What all domains of an attempt agree on.
 struct Attempt {
@@ -148,6 +149,9 @@ struct Domain {
   [[nodiscard]] bool may_fit_without_groups() const {
     return budget.has_failed() && withheld_tasks.load() != 0;
   }
+  void stop_guessing() {
+    if (!must_not_guess.load(relaxed)) must_not_guess.store(true, relaxed);
+  }
   [[nodiscard]] bool alone() const { return attempt.topology.domains() == 1; }
   // Then the promise's cell is in the slot that its address names, for as long as there is any handle to it.
   [[nodiscard]] bool made_and_houses(const Address& address) const {
@@ -167,6 +171,7 @@ struct Domain {
   const std::span<std::byte> region;
   memory::Heap& heap;
   const std::span<KindRecord> kinds;
+  Routes* const routes;                // null if it is alone
   const std::span<OwnCount> profiles;  // one for each thread; see domain/profile.hpp
   LogicalMachines logical_machines;
   Bindings bindings;
@@ -192,7 +197,8 @@ struct Domain {
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
   std::atomic<bool> has_watched{false};
-  WatchedTasks watched{};  // by their names; see TaskSpec::watched
+  std::atomic<bool> must_not_guess{false};  // every handle that leaves says so; see promise/foresight.hpp
+  WatchedTasks watched{};                   // by their names; see TaskSpec::watched
   Memos memos{};
 };
 

@@ -15,6 +15,7 @@ namespace {
 // Beside a handle's steps.
 constexpr std::uint8_t offered_bit = 0x80;  // its home has been offered
 constexpr std::uint8_t subscribed_bit = 0x40;
+constexpr std::uint8_t no_guess_bit = 0x20;  // see Domain::must_not_guess
 
 // Tiny copies cannot be evicted, so a coroutine is not sent too many that it has yet to ask for.
 constexpr std::size_t most_subscribed_handles = 4096;
@@ -234,7 +235,8 @@ std::uint8_t Directory::pass_on(const Handle& handle, std::uint64_t share, Peer 
   const bool subscribes =
       is_first && subscribing_ != nullptr && handle.is_small && subscribe(*link, handle.role, to);
   if (share != 0) add_weight(*link, -share);
-  const std::uint8_t marks = (link->offered ? offered_bit : 0) | (subscribes ? subscribed_bit : 0);
+  const std::uint8_t marks = (link->offered ? offered_bit : 0) | (subscribes ? subscribed_bit : 0) |
+                             (domain_.must_not_guess.load(relaxed) ? no_guess_bit : 0);
   if (link->wide || link->steps >= Spread::wide) return Spread::wide | marks;
   if (!link->has_passed || (to != nobody && to == link->first_passed_to)) {
     link->has_passed = true;
@@ -256,8 +258,8 @@ void Directory::write_handle(ByteWriter& out, const Handle& handle, Shares& shar
 Cell& Directory::read_handle(ByteReader& in, Shares& shares, std::uint32_t further) {
   const auto [address, locator] = in.get<WireHandle>();
   const auto marks = in.get<std::uint8_t>();
-  const std::uint32_t steps =
-      std::min<std::uint32_t>((marks & ~(offered_bit | subscribed_bit)) + further, Spread::wide);
+  const std::uint32_t steps = std::min<std::uint32_t>(marks % no_guess_bit + further, Spread::wide);
+  if ((marks & no_guess_bit) != 0) domain_.stop_guessing();
   const LockedLink link = resolve(address, locator);
   Cell& cell = link.cell();
   if (cell.away && (marks & offered_bit) != 0) link->offered = true;

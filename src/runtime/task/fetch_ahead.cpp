@@ -3,31 +3,21 @@
 #include <algorithm>
 
 #include "runtime/promise/export.hpp"
+#include "runtime/promise/foresight.hpp"
 #include "runtime/promise/publisher.hpp"
 
 namespace troth::runtime {
-namespace {
-
-void fetch_here(Dataflow& flow, Cell& cell, std::int64_t priority) {
-  const Budget& budget = flow.domain().budget;
-  if (cell.away && !cell.is_set() && budget.used() < budget.tight()) flow.want(cell, priority);
-}
-
-}  // namespace
 
 void fetch_to(Dataflow& flow, Peer to, std::span<Cell* const> cells, std::int64_t priority) {
   const Peer here = flow.domain().index;
-  // A task that runs again may hold a promise that its first run had let go of, and that will never be set
-  // again.
-  const auto may_come = [&](const Cell* cell) {
-    return cell != nullptr && (cell->address.creator >> 16 == flow.domain().attempt.number || cell->is_set());
-  };
+  flow.domain().stop_guessing();
   const auto lies_elsewhere = [&](const Cell* cell) {
-    return may_come(cell) && (cell->away ? cell->locator.domain : here) != to;
+    return cell != nullptr && may_come(flow.domain(), *cell) &&
+           (cell->away ? cell->locator.domain : here) != to;
   };
   if (to == here) {
     for (Cell* const cell : cells) {
-      if (may_come(cell)) fetch_here(flow, *cell, priority);
+      if (cell != nullptr) fetch_ahead(flow, *cell, priority);
     }
     return;
   }
@@ -54,7 +44,7 @@ void on_fetch_ahead(Dataflow& flow, Message& message) {
   Directory directory(flow);
   for (auto left = message.in.get<std::uint32_t>(); left != 0; --left) {
     Cell& cell = directory.read_handle(message.in, shares);
-    fetch_here(flow, cell, priority);
+    fetch_ahead(flow, cell, priority);
     flow.release(cell);
   }
 }
