@@ -18,7 +18,7 @@ constexpr double notable_share = 0.15;
 constexpr std::size_t most_advice = 2;
 // What the runtime takes within each task's own time, and to copy a byte of an argument in and out.
 constexpr double seconds_a_task = 150e-9;
-constexpr double seconds_a_copied_byte = 0.3e-9;
+constexpr double seconds_a_copied_byte = 1e-9;
 // In larger packets, the bytes cost more than the packet does.
 constexpr double bulky_packet_bytes = 8000;
 
@@ -44,7 +44,15 @@ std::vector<Json> functions_by(const Json& job, const char* key) {
   return functions;
 }
 
-std::string name_of(const Json& function) { return function.at("name"); }
+// With at most one class or namespace.
+std::string brief_name(const std::string& name) {
+  const std::size_t last = name.rfind("::");
+  const std::size_t before =
+      last == std::string::npos || last == 0 ? std::string::npos : name.rfind("::", last - 1);
+  return before == std::string::npos ? name : name.substr(before + 2);
+}
+
+std::string name_of(const Json& function) { return brief_name(function.at("name")); }
 
 double mean_seconds(const Json& function) {
   return number(function, "seconds") / std::max(1.0, number(function, "segments"));
@@ -63,10 +71,11 @@ Json divide_time(const Json& figures, double capacity) {
     return {{"tasks", tasks}, {"runtime", runtime}, {"other", idle}};
   const double queued = idle * number(seen, "queued") / number(seen, "idle");
   const double held = idle * number(seen, "held") / number(seen, "idle");
-  const double dry = std::max(0.0, idle - queued - held);
+  const double leaving = idle * number(seen, "leaving") / number(seen, "idle");
+  const double dry = std::max(0.0, idle - queued - held - leaving);
   const double dry_for = std::max(1e-9, number(seen, "dry") * number(figures, "run_seconds"));
   const double chain = dry * std::min(1.0, number(figures, "path_seconds") / dry_for);
-  return {{"tasks", tasks},   {"runtime", runtime}, {"values", dry - chain},
+  return {{"tasks", tasks},   {"runtime", runtime}, {"values", leaving + dry - chain},
           {"queued", queued}, {"memory", held},     {"chain", chain}};
 }
 
@@ -95,24 +104,22 @@ class Adviser {
 
 void Adviser::weigh_idleness() {
   const Json seen = job_.value("idleness", Json::object());
-  const auto during = [&](const char* key) {
-    return seen.contains(key) ? fmt::format(", mostly while {} ran", seen[key].get<std::string>()) : "";
-  };
   offer(share("chain"),
         "Workers had no task to run{}: the critical path is {:.0f}% of the run. Split that work into tasks "
         "that run side by side.",
-        during("while_dry"),
+        seen.contains("while_dry") ? ", mostly while " + brief_name(seen["while_dry"]) + " ran" : "",
         std::min(100.0, 100 * number(job_, "path_seconds") / number(job_, "run_seconds")));
+  const std::string queued =
+      seen.contains("most_queued") ? "tasks of " + brief_name(seen["most_queued"]) : "tasks";
   if (2 * number(seen, "tied") > number(seen, "queued")) {
     offer(share("queued"),
-          "Workers were idle beside pinned tasks, or coroutines that had started elsewhere{}. Drop .pinned, "
-          "or spread them with .place.",
-          during("while_queued"));
+          "Workers were idle beside {} that could not move, being pinned or coroutines that had started. "
+          "Spread them evenly with .place, or drop .pinned.",
+          queued);
   } else if (number(job_, "machines") > 1) {
     offer(share("queued"),
-          "Workers were idle while another machine had tasks queued{}. Spread those with .place as they are "
-          "spawned.",
-          during("while_queued"));
+          "Workers were idle while {} were queued on another machine. Spread them evenly with .place.",
+          queued);
   }
   offer(share("memory"), "Workers were idle while tasks were held back for memory. Give the job more.");
 }
@@ -156,7 +163,10 @@ void Adviser::weigh_tasks() {
   const double each = bytes / std::max(1.0, number(copier, "segments"));
   const double seconds = each < bulky_packet_bytes ? 0 : bytes * seconds_a_copied_byte;
   // One task that makes all the copies keeps the others waiting.
-  offer(seconds / capacity_ + (2 * seconds > number(job_, "path_seconds") ? share("chain") : 0),
+  const double waits = 2 * seconds > number(job_, "path_seconds") ? share("chain") : 0;
+  const double sending = share("runtime") * std::min(bytes, number(copier, "received_argument_bytes")) /
+                         std::max(1.0, number(job_, "network_bytes"));
+  offer(seconds > 0 ? seconds / capacity_ + waits + sending : 0,
         "Each spawn of {} copies {} of arguments, {} in all. Pass what many share as a future from "
         "troth::ready, or in a troth::buffer.",
         name_of(copier), as_bytes(each), as_bytes(bytes));
@@ -191,10 +201,10 @@ std::string Adviser::advice() const {
   for (const auto& [stake, words] : offers_) {
     if (pieces.size() < most_advice) pieces.push_back(words);
   }
-  if (pieces.empty() && share("tasks") >= 1 - notable_share)
-    return fmt::format("The workers were busy, and the critical path leaves work for up to {:.0f}.",
-                       number(job_, "parallelism"));
-  return fmt::format("{}", fmt::join(pieces, "\n"));
+  if (!pieces.empty()) return fmt::format("{}", fmt::join(pieces, "\n"));
+  if (share("tasks") < 1 - notable_share) return "No one cause stands out.";
+  return fmt::format("The workers were busy, and the critical path leaves work for about {:.0f}.",
+                     number(job_, "parallelism"));
 }
 
 // The few that come to a hundredth or more.
@@ -274,15 +284,35 @@ Names describe_diagnosis(const Json& job) {
     add_ranking(lines, job, "read from other machines", "received_bytes", as_bytes);
   }
   if (number(job, "network_packets") > 0) {
-    lines.push_back(fmt::format("network: {} in {:.0f} packets; {:.0f} task(s) moved, {:.0f} of them stolen",
+    lines.push_back(fmt::format("network: {} in {:.0f} packets; {:.0f} moves of tasks",
                                 as_bytes(number(job, "network_bytes")), number(job, "network_packets"),
-                                number(job, "moved_tasks"), number(job, "stolen_tasks")));
+                                number(job, "moved_tasks")));
+    if (job.contains("stolen_tasks"))
+      lines.back() += fmt::format(", {:.0f} by stealing", number(job, "stolen_tasks"));
   }
   for (std::string_view rest = job["advice"].get_ref<const std::string&>(); !rest.empty();) {
     lines.emplace_back(rest.substr(0, rest.find('\n')));
     rest.remove_prefix(std::min(rest.size(), lines.back().size() + 1));
   }
   return lines;
+}
+
+Names describe_diagnosis(const Findings& findings) {
+  Json job = findings.spending.figures();
+  job.update(findings.spending.sums);
+  job.update(findings.spending.peaks);
+  const double longest_task = number(job, "longest_task_seconds");
+  if (!findings.silent.empty() || number(job["idleness"], "moments") < least_moments ||
+      number(job, "moves") + longest_task == 0)
+    return {};
+  // Tasks that are running have yet to be counted.
+  const double busy =
+      number(job, "workers") * number(job, "run_seconds") * (1 - number(job["idleness"], "idle"));
+  job.update({{"work_seconds", std::max(0.0, busy - number(job, "runtime_seconds"))},
+              {"path_seconds", number(job, "path_seconds") + longest_task},
+              {"machines", findings.machines}});
+  diagnose(job);
+  return describe_diagnosis(job);
 }
 
 }  // namespace troth::keeper

@@ -2,7 +2,7 @@
 // dashboard all show these words. See docs/debugging.md for the rules, and journal/why-a-job-is-slow.md.
 #pragma once
 
-#include "control/records.hpp"
+#include "control/findings.hpp"
 
 namespace troth::keeper {
 
@@ -11,5 +11,7 @@ void diagnose(Json& figures, const Usage& usage = {}, double restored_work_secon
 
 // None unless the job has been diagnosed.
 [[nodiscard]] Names describe_diagnosis(const Json& job);
+// The same for a running job, from its answers to {spending}. None if it has just begun, or stands still.
+[[nodiscard]] Names describe_diagnosis(const Findings& findings);
 
 }  // namespace troth::keeper

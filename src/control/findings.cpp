@@ -40,6 +40,8 @@ Findings of_domain(const std::string& machine, Json answer) {
   Findings findings;
   if (answer.contains("silent")) {
     findings.silent[machine] = fmt::format("its node {} does not answer", answer.value("node", 0U));
+  } else if (answer.contains("spending")) {
+    findings.spending = answer["spending"];
   } else if (answer.contains("promises")) {
     findings.promises = answer["promises"].get<std::vector<Json>>();
     for (Json& promise : findings.promises) {
@@ -97,6 +99,7 @@ void Findings::include(Findings other) {
   silent.merge(other.silent);
   late.merge(other.late);
   load.include(other.load);
+  spending.include(other.spending);
   std::ranges::move(other.holding, std::back_inserter(holding));
   if (other.fullest.ready > fullest.ready) fullest = other.fullest;
   std::ranges::move(other.running, std::back_inserter(running));

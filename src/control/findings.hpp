@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/records.hpp"
+#include "launch/spending.hpp"
 
 namespace troth::keeper {
 
@@ -46,6 +47,8 @@ struct Findings {
   // "machines", and one such "machine". The TASKs of a trail have their "machine".
   std::vector<Json> promises;
 
+  launch::Spending spending;
+
   // `answers` are those of Attempt::ask(). Throws if one is malformed.
   static Findings of_machine(const std::string& machine, const Json& answers);
 
@@ -57,6 +60,7 @@ struct Findings {
   // Whether each promise has a trail or is set.
   [[nodiscard]] bool has_every_setter() const;
 };
-TROTH_JSON(Findings, machines, silent, late, load, holding, fullest, running, crowded, groups, promises)
+TROTH_JSON(Findings, machines, silent, late, load, holding, fullest, running, crowded, groups, promises,
+           spending)
 
 }  // namespace troth::keeper

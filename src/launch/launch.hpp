@@ -71,6 +71,7 @@
 // What is asked, and the answer:
 //   {}                        {workers, busy, unfinished, ready, held, memory_bytes, budget_bytes, task_rate,
 //                              still_seconds, running: [TASK], crowded: [{id, readers}]}
+//   {spending}                {spending}, as in spending.hpp
 //   {promises: [id]}          {promises: [null, or PROMISE and {readers, reader}]}
 //   {promises: [id], follow}  {promises: [null, or PROMISE and {trail}]}. There is a trail if the setter is
 //                             here: {tasks, own: [STEP], last: STEP, next: PROMISE}, where `own` has the
@@ -178,7 +179,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domai
                                                 protocol, is_trunk, inherits_groups, job_width, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
-inline constexpr int trace_version = 2;
+inline constexpr int trace_version = 3;
 
 // The first line of the file that TROTH_TRACE names; see trace.hpp.
 struct TraceHeader {

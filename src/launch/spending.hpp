@@ -21,11 +21,14 @@ struct Moment {
   std::uint32_t workers = 0;
   std::uint32_t idle = 0;
   std::uint32_t queued = 0;
-  std::uint32_t tied = 0;        // of those, the ones that may not leave their node
-  std::uint32_t held = 0;        // for memory
-  std::uint32_t kind = no_kind;  // of a running task, where most are queued
+  std::uint32_t tied = 0;               // of those, the ones that may not leave their node
+  std::uint32_t held = 0;               // for memory
+  std::uint32_t leaving = 0;            // large values and tasks that have been sent, and have yet to land
+  std::uint32_t kind = no_kind;         // of a running task
+  std::uint32_t queued_kind = no_kind;  // of one in the longest queue
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Moment, tick, workers, idle, queued, tied, held, kind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Moment, tick, workers, idle, queued, tied, held, leaving, kind,
+                                   queued_kind)
 
 using Moments = std::vector<Moment>;  // by tick
 
@@ -36,9 +39,10 @@ inline void include(Moments& sum, const Moments& more) {
       sum.insert(same, other);
       continue;
     }
-    if (other.kind != Moment::no_kind && (same->kind == Moment::no_kind || other.queued > same->queued))
-      same->kind = other.kind;
-    for (const auto count : {&Moment::workers, &Moment::idle, &Moment::queued, &Moment::tied, &Moment::held})
+    if (same->kind == Moment::no_kind) same->kind = other.kind;
+    if (other.queued > same->queued) same->queued_kind = other.queued_kind;
+    for (const auto count :
+         {&Moment::workers, &Moment::idle, &Moment::queued, &Moment::tied, &Moment::held, &Moment::leaving})
       *same.*count += other.*count;
   }
 }
@@ -74,11 +78,17 @@ struct Spending {
   std::map<std::string, Cost> functions;
   std::map<std::uint32_t, std::string> names;  // of the kinds in `moments`
   Moments moments;
+  // Only while it runs: figures of the report that add up over domains, and those of which the greatest
+  // holds.
+  std::map<std::string, double> sums;
+  std::map<std::string, double> peaks;
 
   void include(const Spending& other) {
     for (const auto& [name, cost] : other.functions) functions[name] += cost;
     names.insert(other.names.begin(), other.names.end());
     launch::include(moments, other.moments);
+    for (const auto& [key, value] : other.sums) sums[key] += value;
+    for (const auto& [key, value] : other.peaks) peaks[key] = std::max(peaks[key], value);
   }
 
   // For the report. Their size is bounded, since the catalog keeps them.
@@ -115,33 +125,38 @@ struct Spending {
   [[nodiscard]] nlohmann::json idleness() const {
     std::uint32_t workers = 0;
     for (const Moment& moment : moments) workers = std::max(workers, moment.workers);
-    std::map<std::string, double> shares{{"idle", 0}, {"queued", 0}, {"tied", 0}, {"held", 0}, {"dry", 0}};
-    std::map<std::string, std::map<std::string, double>> running;
+    std::map<std::string, double> shares;
+    std::map<std::string, std::map<std::string, double>> blamed;
     double count = 0;
     for (const Moment& moment : moments) {
       if (moment.workers < 0.9 * workers) continue;
-      const double queued = std::min(moment.idle, moment.queued);
-      const double held = std::min<double>(moment.idle - queued, moment.held);
-      const double dry = moment.idle - queued - held;
+      // Each could keep one worker busy, and none has the first claim.
+      const double wanted = std::min(moment.idle, moment.queued) + std::min(moment.idle, moment.held) +
+                            std::min(moment.idle, moment.leaving);
+      const auto kept_by = [&](std::uint32_t tasks) {
+        return std::min(moment.idle, tasks) * std::min(1.0, moment.idle / std::max(1.0, wanted));
+      };
+      const double queued = kept_by(moment.queued);
+      const double dry = std::max(0.0, moment.idle - wanted);
+      shares["leaving"] += kept_by(moment.leaving) / moment.workers;
       shares["idle"] += moment.idle / static_cast<double>(moment.workers);
       shares["queued"] += queued / moment.workers;
       shares["tied"] += queued * moment.tied / std::max(1U, moment.queued) / moment.workers;
-      shares["held"] += held / moment.workers;
+      shares["held"] += kept_by(moment.held) / moment.workers;
       shares["dry"] += dry > 0 ? 1 : 0;
       ++count;
-      if (!names.contains(moment.kind)) continue;
-      running["while_queued"][names.at(moment.kind)] += queued;
-      running["while_dry"][names.at(moment.kind)] += dry;
+      if (names.contains(moment.queued_kind)) blamed["most_queued"][names.at(moment.queued_kind)] += queued;
+      if (names.contains(moment.kind)) blamed["while_dry"][names.at(moment.kind)] += dry;
     }
     nlohmann::json means{{"moments", count}};
-    for (const auto& [key, sum] : shares) means[key] = sum / std::max(1.0, count);
-    for (const auto& [key, weights] : running) {
+    for (const auto& [key, sum] : shares) means[key] = sum / count;
+    for (const auto& [key, weights] : blamed) {
       const auto most = std::ranges::max_element(weights, {}, [](const auto& each) { return each.second; });
       if (most->second > 0) means[key] = most->first;
     }
     return means;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Spending, functions, names, moments)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Spending, functions, names, moments, sums, peaks)
 
 }  // namespace troth::launch

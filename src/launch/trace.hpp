@@ -21,6 +21,8 @@ struct TraceRecord {
   // through, the parent's clock read `priority`, give or take half the duration.
   static constexpr std::uint16_t clock_kind = UINT16_MAX;
 
+  enum Arrival : std::uint32_t { spawned_here, sent, stolen };
+
   std::uint64_t task = 0;    // its name, which all segments of a coroutine share
   std::uint64_t parent = 0;  // the task that spawned it; 0 for a coroutine that resumes
   std::uint64_t after = 0;   // the maker of the value that it got last; 0 if it has no inputs
@@ -30,8 +32,11 @@ struct TraceRecord {
   std::uint32_t queued_us = 0;  // how long before its start it became ready
   std::uint16_t kind = 0;
   std::uint16_t seat = 0;  // the worker's number in its domain
+  // Version 2 lacks these two.
+  std::uint32_t arrival = spawned_here;
+  std::uint32_t received_bytes = 0;  // the copies that it was the first in its domain to read
 };
-static_assert(sizeof(TraceRecord) == 56 && std::has_unique_object_representations_v<TraceRecord>);
+static_assert(sizeof(TraceRecord) == 64 && std::has_unique_object_representations_v<TraceRecord>);
 
 using TraceSink = std::function<void(std::uint32_t domain, std::span<const TraceRecord>)>;
 

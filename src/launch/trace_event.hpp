@@ -3,6 +3,8 @@
 
 #include <fmt/compile.h>
 
+#include <array>
+
 #include "launch/trace.hpp"
 
 namespace troth::launch {
@@ -25,6 +27,8 @@ struct fmt::formatter<troth::launch::Microseconds> {
 
 namespace troth::launch {
 
+inline constexpr std::array arrival_names{"spawned here", "sent", "stolen"};
+
 struct EventPlace {
   std::uint32_t node = 0;
   std::uint32_t thread = 0;
@@ -34,12 +38,14 @@ struct EventPlace {
 // `name` is a JSON string, with its quotes.
 template <class Output>
 void write_event(Output out, const TraceRecord& record, std::string_view name, EventPlace place) {
-  fmt::format_to(
-      out,
-      FMT_COMPILE(R"({{"ph":"X","name":{},"cat":"{}","ts":{},"dur":{},"pid":{},"tid":{},"args":{{)"
-                  R"("task":"{:x}","parent":"{:x}","after":"{:x}","queued_us":{},"priority":{}}}}})"),
-      name, place.critical ? "critical" : "task", Microseconds{record.start}, Microseconds{record.duration},
-      place.node, place.thread, record.task, record.parent, record.after, record.queued_us, record.priority);
+  fmt::format_to(out,
+                 FMT_COMPILE(R"({{"ph":"X","name":{},"cat":"{}","ts":{},"dur":{},"pid":{},"tid":{},"args":{{)"
+                             R"("task":"{:x}","parent":"{:x}","after":"{:x}","queued_us":{},"priority":{},)"
+                             R"("came":"{}","received_bytes":{}}}}})"),
+                 name, place.critical ? "critical" : "task", Microseconds{record.start},
+                 Microseconds{record.duration}, place.node, place.thread, record.task, record.parent,
+                 record.after, record.queued_us, record.priority, arrival_names.at(record.arrival),
+                 record.received_bytes);
 }
 
 }  // namespace troth::launch

@@ -100,6 +100,7 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
         ->check(CLI::Range(0.0, 1000.0))
         ->capture_default_str();
   NetworkModel& network = settings.network;
+  command.add_flag("--costs", settings.prints_costs, "Print each function's time and bytes on stderr");
   command.add_flag("--plain-verbs", network.plain_verbs, "Lower every chain to the verbs of an RDMA card");
   command
       .add_option("--stall-share", network.stalls.share,

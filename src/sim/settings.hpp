@@ -102,6 +102,7 @@ struct Settings {
   bool monitored = true;  // the guarantees are checked after each step
   launch::TraceSink write_trace;
 
+  bool prints_costs = false;  // of each function, at the end
   bool checkpoints = false;
   bool groups = false;  // or else that hint is ignored; see dispatcher.hpp
   std::optional<Duration> checkpoint_interval;

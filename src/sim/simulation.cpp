@@ -380,6 +380,10 @@ void check_ending(Job& job, const Keeper::Ending& ending) {
         fmt::format("G4: the job counted {} tasks, and has {}", totals.tasks, program.tasks + runtime_tasks));
   }
   if (totals.leaked_promises != 0) violation(fmt::format("G3: {} promises leaked", totals.leaked_promises));
+  if (job.settings.prints_costs) {
+    for (const auto& [name, cost] : runtime::spending_of(totals.profile, {}).functions)
+      fmt::print(stderr, "{} {}\n", name, nlohmann::json(cost).dump());
+  }
   job.probes[Probe::tasks] = totals.tasks;
   job.probes[Probe::tasks_rerun] -= totals.tasks;
   job.probes[Probe::restored_tasks] = totals.restored_tasks;

@@ -11,6 +11,7 @@
 #include <boost/asio/ip/host_name.hpp>
 
 #include "cli/options.hpp"
+#include "cli/trace/inquiry.hpp"
 #include "control/acceptor.hpp"
 #include "control/checks.hpp"
 #include "dashboard/door.hpp"
@@ -41,6 +42,30 @@ fs::path users_dashboard_folder() {
   throw std::runtime_error("HOME is not set, so name a folder for the dashboard's certificate with --keep");
 }
 
+// Of the first job on the page, if that is running. Every machine is asked, so an answer is kept for a while.
+class LiveDiagnosis {
+ public:
+  void add_to(Json& overview, Client& client) {
+    const Json job = overview.value("/page/jobs/0"_json_pointer, Json::object());
+    if (job.value("state", "") != "running") return;
+    if (job["id"] != id_ || keeper::now() > asked_at_ + (lines_.empty() ? 2s : 5s)) {
+      id_ = job["id"];
+      try {
+        lines_ = diagnose_running(client, job);
+      } catch (const keeper::Refusal&) {
+        lines_.clear();  // the job has been deleted
+      }
+      asked_at_ = keeper::now();
+    }
+    overview["diagnosis"] = lines_;
+  }
+
+ private:
+  std::string id_;
+  Names lines_;
+  Instant asked_at_;
+};
+
 void run(const DashboardOptions& options) {
   // A scraper that is still set up for that file sends its token to whoever has the port.
   if (!options.token_file.empty()) {
@@ -54,6 +79,7 @@ void run(const DashboardOptions& options) {
   Json latest;
   Json latest_request;
   Instant latest_at;
+  LiveDiagnosis diagnosis;
   const auto overview = [&](const Json& request) {
     // Requests must not pile up behind one that is waiting for a silent machine, so they share its answer.
     const Instant arrived = keeper::now();
@@ -62,6 +88,7 @@ void run(const DashboardOptions& options) {
     // Without a coordinator, every request has the same answer.
     if (latest_at < arrived || (request != latest_request && !latest.contains("again"))) {
       latest = client.try_call("overview", request, 1s);
+      diagnosis.add_to(latest, client);
       latest_request = request;
       latest_at = keeper::now();
     }

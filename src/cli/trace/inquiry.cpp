@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "control/diagnosis.hpp"
+
 namespace troth::cli {
 namespace {
 
@@ -15,7 +17,6 @@ constexpr std::size_t most_connections = 64;
 // Among many busy machines, a different one may be late each time. So the questions share their patience.
 constexpr keeper::Timeout longest_wait = 3s;
 constexpr keeper::Timeout shortest_wait = 1s;
-constexpr Duration whole_patience = 5s;
 
 Json about_setters(const Names& promises) { return {{"promises", promises}, {"follow", true}}; }
 
@@ -25,11 +26,8 @@ Json promise_in(const Findings& findings, std::size_t index = 0) {
 
 }  // namespace
 
-Inquiry::Inquiry(Client& client, std::string job, std::string group)
-    : client_(client),
-      job_(std::move(job)),
-      group_(std::move(group)),
-      deadline_(keeper::now() + whole_patience) {}
+Inquiry::Inquiry(Client& client, std::string job, std::string group, Duration patience)
+    : client_(client), job_(std::move(job)), group_(std::move(group)), deadline_(keeper::now() + patience) {}
 
 keeper::Timeout Inquiry::patience() const {
   const auto left = std::chrono::duration_cast<keeper::Timeout>(deadline_ - keeper::now());
@@ -143,6 +141,11 @@ Trail Inquiry::follow(const std::string& promise, Instant deadline) {
   } while (trail.end != Trail::End::task && keeper::now() < deadline);
   if (trail.own.size() > most_steps) trail.own.erase(trail.own.begin(), trail.own.end() - most_steps);
   return trail;
+}
+
+Names diagnose_running(Client& client, const Json& job) {
+  if (job.at("state") != "running" || !job.value("groups", Json()).is_null()) return {};
+  return keeper::describe_diagnosis(Inquiry(client, job.at("id"), "", {}).ask_all({{"spending", true}}));
 }
 
 }  // namespace troth::cli

@@ -29,7 +29,7 @@ struct Trail {
 class Inquiry {
  public:
   // `group` is as in keeper/monitor/why_query.hpp.
-  Inquiry(Client& client, std::string job, std::string group);
+  Inquiry(Client& client, std::string job, std::string group, Duration patience = std::chrono::seconds(5));
 
   // The question goes down the keepers' tree, from the coordinator.
   keeper::Findings ask_all(const Json& question);
@@ -61,5 +61,8 @@ class Inquiry {
   std::set<std::string> late_;
   std::set<std::string> tokens_;
 };
+
+// Where a running job's time has gone so far. None if it has groups, or does not answer within a second.
+Names diagnose_running(Client& client, const Json& job);
 
 }  // namespace troth::cli

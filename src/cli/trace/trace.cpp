@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <sstream>
 #include <unordered_set>
 
 #include "cli/commands/logs.hpp"
@@ -28,8 +27,6 @@ class TraceWriter {
   TraceWriter(const TraceStore& store, const TraceFilter& filter, const fs::path& folder)
       : store_(store), filter_(filter), nodes_(filter.nodes.begin(), filter.nodes.end()), draft_(folder) {}
 
-  // Returns how many events the filter let through.
-  std::size_t copy_old_events(const TraceStore::Source& source, double origin_seconds);
   void name_tracks();
   void write_task(Segment segment, bool critical);
   void write_path(const std::vector<Segment>& path);
@@ -78,20 +75,6 @@ const std::string& TraceWriter::quoted_name(Segment segment) {
   return name;
 }
 
-std::size_t TraceWriter::copy_old_events(const TraceStore::Source& source, double origin_seconds) {
-  std::size_t count = 0;
-  std::istringstream lines(source.unread);
-  for (std::string line; std::getline(lines, line);) {
-    const Json old = Json::parse(line, nullptr, false);
-    if (!old.is_object()) continue;
-    const double start = old.value("ts", 0.0) * 1e-6 - origin_seconds;
-    if (!in_time(start, start + old.value("dur", 0.0) * 1e-6) || !has_node(old.value("pid", 0U))) continue;
-    std::ranges::copy(line, event());
-    ++count;
-  }
-  return count;
-}
-
 void TraceWriter::name_tracks() {
   const auto name = [&](const char* what, std::uint32_t process, std::uint32_t thread,
                         const std::string& text) {
@@ -102,7 +85,7 @@ void TraceWriter::name_tracks() {
   name("process_name", path_process, path_process, "critical path");
   std::uint32_t thread = first_thread;
   for (const auto& [first_node, source] : store_.sources()) {
-    if (source.header.version != launch::trace_version) continue;
+    if (!source.has_header) continue;
     first_threads_[&source] = thread;
     for (std::uint32_t seat = 0; seat < source.header.nodes * source.header.workers; ++seat, ++thread) {
       const std::uint32_t node = source.header.first_node + seat / source.header.workers;
@@ -117,6 +100,10 @@ void TraceWriter::name_tracks() {
 void TraceWriter::write_task(Segment segment, bool critical) {
   launch::write_event(event(), *segment.record, quoted_name(segment),
                       {segment.node(), thread_of(segment), critical});
+  if (segment.record->arrival == launch::TraceRecord::spawned_here) return;
+  fmt::format_to(event(), R"({{"ph":"i","s":"t","name":"{}","cat":"move","ts":{},"pid":{},"tid":{}}})",
+                 launch::arrival_names.at(segment.record->arrival), Microseconds{segment.record->start},
+                 segment.node(), thread_of(segment));
 }
 
 // The path is drawn twice: by arrows between the workers' tracks, and on a track that no choice of nodes
@@ -194,11 +181,15 @@ void TraceWriter::write_busy_workers(std::int64_t from, std::int64_t to) {
 std::string write_tasks(TraceWriter& writer, const TraceStore& store, const TraceFilter& filter,
                         std::size_t& written) {
   std::size_t chosen = 0;
+  std::array<std::size_t, launch::arrival_names.size()> arrivals{};
+  double received_bytes = 0;
   std::int64_t from = INT64_MAX;
   std::int64_t to = 0;
   store.for_each([&](Segment segment) {
     if (!writer.chooses(segment)) return;
     ++chosen;
+    ++arrivals.at(segment.record->arrival);
+    received_bytes += segment.record->received_bytes;
     from = std::min(from, segment.record->start);
     to = std::max(to, segment.end());
   });
@@ -221,7 +212,10 @@ std::string write_tasks(TraceWriter& writer, const TraceStore& store, const Trac
   writer.write_path(drawn);
   writer.write_busy_workers(from, to);
 
-  std::string remarks = "\n" + summarise_path(path);
+  std::string remarks =
+      fmt::format("\n{} were sent and {} stolen, and {:.1f} MB came from other machines\n{}",
+                  arrivals[launch::TraceRecord::sent], arrivals[launch::TraceRecord::stolen],
+                  received_bytes / 1e6, summarise_path(path));
   if (drawn.size() == filter.most_tasks / 4)
     remarks += fmt::format("\n{} of its steps are drawn", drawn.size());
   if (chosen <= filter.most_tasks) return remarks;
@@ -273,7 +267,6 @@ std::string write_trace(Client& client, const Json& job, const TraceFilter& filt
       remarks += fmt::format("\nthe trace from {} was cut at {} kB, to leave room on its disk",
                              source.machine, source.bytes / 1000);
     }
-    if (source.header.version < launch::trace_version) written += writer.copy_old_events(source, origin);
   }
   if (written == 0 && remarks.empty()) throw std::runtime_error("no task ran on those nodes at that time");
   writer.publish(target, is_stream);

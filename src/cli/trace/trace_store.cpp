@@ -24,7 +24,8 @@ bool is_sound(const TraceRecord& record, const launch::TraceHeader& header) {
   const auto is_time = [](std::int64_t time) { return time >= 0 && time < longest_nanoseconds; };
   if (!is_time(record.start) || !is_time(record.duration)) return false;
   if (record.kind == TraceRecord::clock_kind) return record.task == 0 && is_time(record.priority);
-  return record.kind < header.kinds.size() && record.seat < std::uint64_t{header.nodes} * header.workers;
+  return record.arrival <= TraceRecord::stolen && record.kind < header.kinds.size() &&
+         record.seat < std::uint64_t{header.nodes} * header.workers;
 }
 
 // Finds records by their task's name, in about four bytes each.
@@ -110,25 +111,26 @@ void TraceStore::add(const std::string& machine, std::uint32_t first_node, std::
     if (source.damaged) return;
     source.header = line;
     source.has_header = true;
-    if (source.header.version > launch::trace_version)
-      throw std::runtime_error("the trace was written by a newer version of Troth");
-    if (source.header.version == launch::trace_version) source.unread.erase(0, end + 1);
+    if (source.header.version < 2 || source.header.version > launch::trace_version)
+      throw std::runtime_error("the trace was written by another version of Troth");
+    source.unread.erase(0, end + 1);
   }
-  if (source.header.version == launch::trace_version) add_records(source);
+  add_records(source);
 }
 
 void TraceStore::add_records(Source& source) {
   std::string tasks;
   std::string_view rest = source.unread;
-  for (; rest.size() >= sizeof(TraceRecord); rest.remove_prefix(sizeof(TraceRecord))) {
+  const std::size_t size = source.header.version == 2 ? offsetof(TraceRecord, arrival) : sizeof(TraceRecord);
+  for (; rest.size() >= size; rest.remove_prefix(size)) {
     TraceRecord record;
-    std::memcpy(&record, rest.data(), sizeof record);
+    std::memcpy(static_cast<void*>(&record), rest.data(), size);
     source.damaged = !is_sound(record, source.header);
     if (source.damaged) break;
     if (record.kind == TraceRecord::clock_kind) {
       source.clock.add(record);
     } else {
-      tasks += rest.substr(0, sizeof record);
+      tasks.append(reinterpret_cast<const char*>(&record), sizeof record);
     }
   }
   source.unread = std::string(rest);
@@ -150,7 +152,7 @@ void TraceStore::seal(double origin_seconds) {
 
   std::map<std::uint32_t, const Source*> by_domain;
   for (const auto& [node, source] : sources_) {
-    if (source.header.version == launch::trace_version) by_domain[source.header.domain] = &source;
+    if (source.has_header) by_domain[source.header.domain] = &source;
   }
   const std::int64_t origin = std::llround(origin_seconds * 1e9);
   std::int64_t earliest = 0;

@@ -93,8 +93,7 @@ void Explainer::say_load() const {
         static_cast<double>(domain.memory_bytes) / 1e9, static_cast<double>(domain.budget_bytes) / 1e9);
   }
   if (const Load& fullest = survey_.fullest; idle > load.busy / 2 && fullest.ready > 4 * fullest.workers) {
-    say("{} has {} queued while {} idle: they are pinned, placed, or cost more to move than to run",
-        fullest.machine, counted(fullest.ready, "task"),
+    say("{} has {} queued while {} idle", fullest.machine, counted(fullest.ready, "task"),
         idle == 1 ? "1 worker is" : fmt::format("{} workers are", idle));
   }
 }
@@ -226,7 +225,8 @@ void say_silent(const Inquiry& inquiry, const std::map<std::string, std::string>
   if (listed > most_listed) say("and {} more", listed - most_listed);
 }
 
-void inquire(Client& client, const std::string& id, const std::string& group) {
+// Returns whether every machine answered.
+bool inquire(Client& client, const std::string& id, const std::string& group) {
   Inquiry inquiry(client, id, group);
   const Findings survey = inquiry.ask_all(Json::object());
   const std::map<std::string, std::string> silent_at_first = inquiry.silent();
@@ -238,12 +238,16 @@ void inquire(Client& client, const std::string& id, const std::string& group) {
     explainer.say_roots();
     explainer.say_long_tasks();
   }
-  if (inquiry.is_outdated()) return say("an attempt ended or began meanwhile; ask again");
+  if (inquiry.is_outdated()) {
+    say("an attempt ended or began meanwhile; ask again");
+    return false;
+  }
 
   std::map<std::string, std::string> silent_later = inquiry.silent();
   std::erase_if(silent_later, [&](const auto& each) { return silent_at_first.contains(each.first); });
   if (!silent_later.empty()) print_text("");
   say_silent(inquiry, silent_later, "this may leave out");
+  return inquiry.silent().empty();
 }
 
 void inquire_in_groups(Client& client, const std::string& id, std::size_t running) {
@@ -277,7 +281,9 @@ void explain_job(Client& client, const std::string& id) {
   for (const std::string& line : keeper::describe_diagnosis(job)) print_text(line);
   if (keeper::has_ended(job.at("state"))) return;
 
-  inquire(client, job.at("id"), "");
+  const Names so_far = inquire(client, job.at("id"), "") ? diagnose_running(client, job) : Names();
+  if (!so_far.empty()) print_text("\nSo far:");
+  for (const std::string& line : so_far) say("  {}", line);
   if (const Json groups = job.value("groups", Json()); !groups.is_null())
     inquire_in_groups(client, job.at("id"), groups.at("running"));
   try {

@@ -163,6 +163,10 @@ export class View {
     say("coordinator", overview.coordinator === null ? "no coordinator" : `coordinator ${overview.coordinator}`);
     showFigures(overview, machines);
     this.#showJobs();
+    const diagnosis = overview.diagnosis ?? [];
+    element("diagnosis").parentElement.hidden = diagnosis.length === 0;
+    say("diagnosed", diagnosis.length > 0 ? `in ${overview.page.jobs[0].id}; search for another job to see its own` : "");
+    say("diagnosis", diagnosis.join("\n"));
     showHotPromises(overview);
     say("since", history.since ? `since ${moment(history.since, now)}` : "");
     fillTable("events", events.map(({ at, kind, text }) => [[moment(at, now), "quiet"], [text, `text ${kind}`]]), "Nothing has happened yet.");

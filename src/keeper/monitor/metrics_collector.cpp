@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "base/text.hpp"
+#include "control/diagnosis.hpp"
 
 namespace troth::keeper {
 
@@ -125,6 +126,8 @@ Json overview_of(const Json& status, Json sight) {
   overview["jobs"] = Json::array();
   for (const Json& job : status.at("jobs")) overview["jobs"].push_back(job_in_brief(job));
   if (status.contains("page")) {
+    if (const Json& jobs = status["page"].at("jobs"); !jobs.empty())
+      overview["diagnosis"] = describe_diagnosis(jobs.front());
     for (Json& job : (overview["page"] = status["page"])["jobs"]) {
       const std::string error = job.at("error");
       job = job_in_brief(job);

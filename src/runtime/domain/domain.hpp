@@ -189,6 +189,7 @@ struct Domain {
   Uplink uplink;
   alignas(64) std::atomic<std::uint32_t> microseconds{0};  // a coarse clock, which the agent advances
   OwnCount network_bytes;
+  OwnCount network_packets;
   ErrorLedger errors;
   ClaimedProgress progress;
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp

@@ -29,6 +29,8 @@ class TaskHeap {
   [[gnu::noinline]] Task& remove(std::size_t index);
 
  private:
+  friend class Peek;
+
   struct Entry {
     std::int64_t priority;
     std::int64_t order;
@@ -94,6 +96,8 @@ class alignas(64) RunQueue {
   void shed(std::size_t skip, const std::function<Verdict(Task&)>& judge);
 
  private:
+  friend class Peek;
+
   [[nodiscard]] bool list_comes_first() const { return list_.size() != 0 && heap_.top() > 0; }
   [[gnu::noinline]] void prefetch_oldest();
   void publish();

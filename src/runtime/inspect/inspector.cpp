@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "runtime/domain/profile.hpp"
 #include "runtime/promise/directory.hpp"
 
 namespace troth::runtime {
@@ -152,10 +153,28 @@ Json Inspector::describe_task(const TaskSight& task) const {
 }
 
 Json Inspector::answer(const Json& question) {
+  if (question.contains("spending")) return {{"spending", spending()}};
   if (!question.contains("promises")) return survey();
   Json promises = Json::array();
   for (const Json& id : question["promises"]) promises.push_back(about(id, question.value("follow", false)));
   return {{"promises", promises}};
+}
+
+launch::Spending Inspector::spending() const {
+  launch::Spending spent = spending_of(Profile::sum_of(domain_.profiles), sampler_.moments());
+  std::int64_t path = 0;
+  for (const WorkerState& thread : domain_.scheduler.worker_threads())
+    path = std::max(path, thread.path_nanoseconds.get());
+  spent.sums = {{"workers", domain_.scheduler.workers()},
+                {"tasks", domain_.total(&WorkerState::finished)},
+                {"runtime_seconds", seconds(Duration(domain_.total(&WorkerState::runtime_nanoseconds)))},
+                {"network_bytes", domain_.network_bytes.get()},
+                {"network_packets", domain_.network_packets.get()}};
+  spent.peaks = {{"run_seconds", seconds(domain_.clock.now() - began_at_)},
+                 {"path_seconds", seconds(Duration(path))},
+                 {"longest_task_seconds", longest_task_seconds_},
+                 {"moves", observed_at_ - moved_at_ < std::chrono::seconds(1) ? 1 : 0}};
+  return spent;
 }
 
 Json Inspector::survey() {

@@ -30,6 +30,7 @@ class Inspector {
   };
 
   nlohmann::json survey();
+  [[nodiscard]] launch::Spending spending() const;
   [[nodiscard]] nlohmann::json about(const std::string& id, bool follow) const;
   [[nodiscard]] nlohmann::json trail_from(const CellSight& start) const;
   [[nodiscard]] nlohmann::json describe_promise(const CellSight& promise) const;
@@ -45,6 +46,7 @@ class Inspector {
   Sampler sampler_{domain_};
   std::vector<ThreadRecord> threads_;
   Instant observed_at_;
+  const Instant began_at_ = observed_at_;
   Instant moved_at_;  // when a task was last seen to have ended or suspended
   std::int64_t finished_ = 0;
   double task_rate_ = 0;

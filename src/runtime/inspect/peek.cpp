@@ -75,6 +75,14 @@ std::optional<TaskSight> Peek::running_on(const WorkerState& thread) const {
   return task(thread.task.load(std::memory_order_relaxed));
 }
 
+std::optional<TaskSight> Peek::one_in(const RunQueue& queue) const {
+  const TaskList list = glance(queue.list_);
+  const auto ranked = glance(queue.heap_.entries_).items();
+  if (list.size() > ranked.size()) return task(list.newest());
+  const auto* const middle = ranked.data() + ranked.size() / 2;
+  return !ranked.empty() && in_mapping(middle) ? task(glance(*middle).task) : std::nullopt;
+}
+
 std::optional<Origin> Peek::origin(const CellSight& promise) const {
   const Origin* const at = glance(promise.at->origin);
   if (!in_mapping(at)) return std::nullopt;

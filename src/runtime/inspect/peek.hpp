@@ -36,6 +36,7 @@ class Peek {
   [[nodiscard]] std::optional<CellSight> cell(const Cell* at) const;
   [[nodiscard]] std::optional<TaskSight> task(const Task* at) const;
   [[nodiscard]] std::optional<TaskSight> running_on(const WorkerState& thread) const;
+  [[nodiscard]] std::optional<TaskSight> one_in(const RunQueue& queue) const;
   // Empty for a task's result, and wherever the right to set the promise has never been.
   [[nodiscard]] std::optional<Origin> origin(const CellSight& promise) const;
   // The task of this domain that is to set the promise.

@@ -1,22 +1,13 @@
 #include "runtime/inspect/sampler.hpp"
 
-#include "base/text.hpp"
-#include "launch/backtrace.hpp"
-#include "runtime/domain/profile.hpp"
-
 namespace troth::runtime {
 namespace {
 
 // No round number, or it could keep step with a program that sleeps.
 constexpr Duration tick_length(std::int64_t{1} << 22);
 constexpr std::size_t most_moments = 512;
-constexpr std::size_t longest_name = 120;
 
 Duration wall_time() { return std::chrono::system_clock::now().time_since_epoch(); }
-
-std::string name_of(std::size_t kind) {
-  return std::string(clip(launch::short_function_name(task_kinds().at(kind).name), longest_name));
-}
 
 }  // namespace
 
@@ -39,18 +30,31 @@ Duration Sampler::tend() {
 launch::Moment Sampler::look() const {
   constexpr std::size_t plenty = 1 << 18;  // so that the sum over all domains fits
   const Scheduler& scheduler = domain_.scheduler;
-  const std::size_t queued = scheduler.ready_tasks();
-  std::size_t untied = 0;
   launch::Moment moment{.workers = scheduler.workers()};
+  std::size_t queued = 0;
+  std::size_t tied = 0;
+  std::size_t longest = 0;
   for (const WorkerState& thread : scheduler.worker_threads()) {
-    untied += thread.queue.size();
+    for (const RunQueue* const queue : {&thread.queue, &thread.tied, &thread.dealt}) {
+      const std::size_t size = queue->size();
+      const auto task = size != 0 ? peek_.one_in(*queue) : std::nullopt;
+      queued += size;
+      if (queue != &thread.queue || (task && (task->spec.flags & TaskSpec::pinned) != 0)) tied += size;
+      if (!task || size <= longest) continue;
+      longest = size;
+      moment.queued_kind = task->spec.kind;
+    }
+    const std::size_t bound = thread.bound.size();
+    queued += bound;
+    tied += bound;
     const auto task = moment.kind == launch::Moment::no_kind ? peek_.running_on(thread) : std::nullopt;
     if (task) moment.kind = task->spec.kind;
   }
   moment.idle = std::min<std::size_t>(moment.workers, scheduler.idle_workers());
   moment.queued = std::min(queued, plenty);
-  moment.tied = std::min(queued - std::min(queued, untied), plenty);
+  moment.tied = std::min(tied, plenty);
   moment.held = std::min(domain_.budget.held_tasks(), plenty);
+  moment.leaving = std::clamp<std::int64_t>(domain_.uplink.loans.load(relaxed), 0, plenty);
   return moment;
 }
 
@@ -58,22 +62,6 @@ launch::Moments Sampler::moments(Duration span) const {
   const std::int64_t first = (wall_time() - std::min(span, wall_time())) / tick_length;
   const std::lock_guard hold(mutex_);
   return {std::ranges::upper_bound(moments_, first, {}, &launch::Moment::tick), moments_.end()};
-}
-
-launch::Spending spending_of(std::span<const std::uint64_t> profile, launch::Moments moments) {
-  static_assert(launch::Cost::counts.size() == Profile::counts);
-  launch::Spending spending{.moments = std::move(moments)};
-  for (std::size_t kind = 0; kind < profile.size() / Profile::counts; ++kind) {
-    launch::Cost cost;
-    for (std::size_t word = kind * Profile::counts; const auto count : launch::Cost::counts)
-      cost.*count = profile[word++];
-    if (cost != launch::Cost{}) spending.functions[name_of(kind)] += cost;
-  }
-  for (const launch::Moment& moment : spending.moments) {
-    if (moment.kind < task_kinds().size() && !spending.names.contains(moment.kind))
-      spending.names[moment.kind] = name_of(moment.kind);
-  }
-  return spending;
 }
 
 }  // namespace troth::runtime

@@ -28,7 +28,4 @@ class Sampler {
   launch::Moments moments_;
 };
 
-// `profile` is from Profile::sum_of().
-launch::Spending spending_of(std::span<const std::uint64_t> profile, launch::Moments moments);
-
 }  // namespace troth::runtime

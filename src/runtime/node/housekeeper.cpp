@@ -84,7 +84,9 @@ void Housekeeper::step(bool by_worker) {
     budget_watch_.tend(now);
     if (restorer_.done()) conductor_.error_rounds().tend();
     if (restorer_.done()) conductor_.sweeper().tend();
-    domain.network_bytes.set(static_cast<std::int64_t>(messenger_.traffic().bytes_sent));
+    const rma::Traffic traffic = messenger_.traffic();
+    domain.network_bytes.set(static_cast<std::int64_t>(traffic.bytes_sent));
+    domain.network_packets.set(static_cast<std::int64_t>(traffic.packets_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.
   if (restorer_.done()) balancer_.tend(now, by_worker, exchange_.pulls().any());

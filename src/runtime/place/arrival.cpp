@@ -14,6 +14,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   const auto spec = in.get<TaskSpec>();
   if (spec.kind >= task_kinds().size() || spec.depth >= KindRecord::depths)
     throw Malformed("a task is of a kind that this program does not have");
+  const bool is_stolen = in.get<std::uint8_t>() != 0;
   domain.peer_loads.note_sender(from, in.get<Standing>());
   if (spec.shows_priorities()) domain.peer_loads.note_priority();
   Directory directory(flow);
@@ -22,7 +23,8 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
   read_carried(flow, in, *task.arguments, shares);
   task.result = &result;
-  if (from != domain.index) flow.profile().add(spec.kind, Profile::moved_tasks, 1);
+  if (from != domain.index)
+    flow.profile().note_move(task, is_stolen ? launch::TraceRecord::stolen : launch::TraceRecord::sent);
   route(flow, task);
   if (task.start_domain != domain.index) task.node = any_node;
   return {task, epoch};

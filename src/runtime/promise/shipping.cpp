@@ -19,12 +19,14 @@ bool is_likely_gathered(Task& task) {
 
 }  // namespace
 
-void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure) {
+void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure,
+                bool is_stolen) {
   const Domain& domain = flow.domain();
   const std::uint64_t seed = flow.outlet().random();
   head.put(seed);
   head.put(epoch);
   head.put(task.spec);
+  head.put(static_cast<std::uint8_t>(is_stolen));
   head.put(domain.peer_loads.standing(domain.index));
   Directory directory(flow);
   Shares shares(seed);
@@ -35,10 +37,10 @@ void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epo
   flow.transit().sent.at(epoch % 2).add(1);
 }
 
-void send_task(Dataflow& flow, Task& task, Peer to, Epoch epoch) {
+void send_task(Dataflow& flow, Task& task, Peer to, Epoch epoch, bool is_stolen) {
   Outlet& outlet = flow.outlet();
   ByteWriter& head = outlet.begin_head();
-  write_task(flow, head, task, to, epoch, true);
+  write_task(flow, head, task, to, epoch, true, is_stolen);
   send_image(flow, to, Topic::task, head.bytes(), task.arguments, outlet.paced(task.spec.priority));
   Publisher(flow).catch_up();
   flow.free_task(task);

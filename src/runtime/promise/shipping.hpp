@@ -7,9 +7,10 @@ namespace troth::runtime {
 
 // A task counts as sent from when it is written until it lands. Unless it `is_sure` to go, it may be taken
 // back.
-void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure = false);
+void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure = false,
+                bool is_stolen = true);
 
 // Takes the task. `epoch` is the one in which it was spawned.
-void send_task(Dataflow& flow, Task& task, Peer to, Epoch epoch);
+void send_task(Dataflow& flow, Task& task, Peer to, Epoch epoch, bool is_stolen = true);
 
 }  // namespace troth::runtime

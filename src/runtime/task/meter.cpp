@@ -24,7 +24,7 @@ void Meter::start_clock(const Task& task) {
   priority_ = task.spec.priority;
   ready_at_ = task.ready_at;
   causes_.reset();
-  bytes_read_ = copied_bytes_ = received_bytes_ = 0;
+  bytes_read_ = copied_bytes_ = received_bytes_ = arrival_ = 0;
   if (usual_ == 0 || usual_ >= flush_nanoseconds) flush();
   began_ = domain_.clock.now();
 }
@@ -39,6 +39,7 @@ void Meter::note_inputs(Task& task) {
   const Parcel* latest = nullptr;
   note_read(*task.arguments);
   copied_bytes_ = task.arguments->body_bytes;
+  arrival_ = Profile::arrival_of(task);
   profile_.add(kind_number_, Profile::received_argument_bytes, received_bytes_);
   for (Parcel* const input : task.inputs()) {
     note_read(*input);
@@ -80,15 +81,18 @@ void Meter::stop_clock() {
 
   const std::int64_t start = began_.time_since_epoch().count();
   const auto queued = static_cast<std::int32_t>(static_cast<std::uint32_t>(start / 1000) - ready_at_);
-  records_.push_back({.task = name_,
-                      .parent = causes_->first,
-                      .after = causes_->second,
-                      .priority = priority_,
-                      .start = start,
-                      .duration = static_cast<std::int64_t>(took),
-                      .queued_us = ready_at_ != 0 ? static_cast<std::uint32_t>(std::max(0, queued)) : 0,
-                      .kind = kind_number_,
-                      .seat = static_cast<std::uint16_t>(thread_number_)});
+  records_.push_back(
+      {.task = name_,
+       .parent = causes_->first,
+       .after = causes_->second,
+       .priority = priority_,
+       .start = start,
+       .duration = static_cast<std::int64_t>(took),
+       .queued_us = ready_at_ != 0 ? static_cast<std::uint32_t>(std::max(0, queued)) : 0,
+       .kind = kind_number_,
+       .seat = static_cast<std::uint16_t>(thread_number_),
+       .arrival = arrival_,
+       .received_bytes = static_cast<std::uint32_t>(std::min<std::uint64_t>(received_bytes_, UINT32_MAX))});
   const std::int64_t behind = start + records_.back().duration - records_.front().start;
   if (records_.size() >= flush_records || behind >= flush_nanoseconds) flush();
 }

@@ -89,6 +89,7 @@ class Meter {
   std::optional<std::pair<std::uint64_t, std::uint64_t>> causes_;  // the parent, and the last input's maker
   std::int64_t priority_ = 0;
   std::uint32_t ready_at_ = 0;
+  std::uint32_t arrival_ = 0;
   std::vector<launch::TraceRecord> records_;
 };
 

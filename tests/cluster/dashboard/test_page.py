@@ -65,6 +65,7 @@ class PageTest(BrowsingTest):
         self.await_text("#hot", *LABELS)
         self.await_text("#hot tbody tr", LABELS[0])
         self.await_text("#memory-detail", "of 1 GiB")
+        self.await_text("#diagnosis", "critical path", "% in tasks", "of the time in tasks")
         eventually("tasks run", lambda: browser.text("#rate") != "0")
         eventually("nodes differ", lambda: all(self.pixels("heat-map", heat) > 999 for heat in ("hot", "cold")))
         eventually("a checkpoint is marked", lambda: self.pixels("timeline", "good", 179, 1))

@@ -1,6 +1,8 @@
-add_executable(patient patient.cpp)
-target_link_libraries(patient PRIVATE troth::troth)
-set_target_properties(patient PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(program IN ITEMS patient slow)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE troth::troth)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 
 foreach(suite IN ITEMS Why RelayedWhy Crash Report Trace Log)
   troth_cluster_test(debugging_${suite} -m unittest -v test_debugging.${suite}Test)

@@ -46,13 +46,14 @@ Json seen_in(const std::vector<launch::Moment>& first, const std::vector<launch:
 
 TEST(Efficiency, IdlenessIsBesideAQueueOnlyIfBothCameAtOnce) {
   const launch::Moment idle{.idle = 5};
-  const launch::Moment full{.queued = 100, .kind = 7};
+  const launch::Moment full{.queued = 100, .queued_kind = 7};
   const Json at_once = judged(seen_in({full, idle}, {idle, full}));
   EXPECT_DOUBLE_EQ(at_once["time"]["queued"], 50);
-  EXPECT_TRUE(advises(at_once, "another machine had tasks queued, mostly while step ran"));
+  EXPECT_TRUE(advises(at_once, "tasks of step were queued on another machine"));
   EXPECT_DOUBLE_EQ(judged(seen_in({full, idle}, {full, idle}))["time"]["queued"], 0);
-  EXPECT_TRUE(advises(judged(seen_in({{.queued = 100, .tied = 90}}, {idle})), "Drop .pinned"));
+  EXPECT_TRUE(advises(judged(seen_in({{.queued = 100, .tied = 90}}, {idle})), "drop .pinned"));
   EXPECT_TRUE(advises(judged(seen_in({{.held = 100}}, {idle})), "held back for memory"));
+  EXPECT_DOUBLE_EQ(judged(seen_in({{.queued = 100, .leaving = 100}}, {idle}))["time"]["values"], 25);
 }
 
 TEST(Efficiency, TheCriticalPathExplainsNoMoreIdlenessThanItLasts) {
@@ -76,10 +77,10 @@ TEST(Efficiency, TrafficIsBlamedOnlyIfTimeWentToIt) {
   figures["network_packets"] = 1e7;
   EXPECT_TRUE(advises(judged(figures), "10000000 small packets"));
   figures["awaits_client"] = true;
-  EXPECT_EQ(judged(figures)["advice"], "");
+  EXPECT_EQ(judged(figures)["advice"], "No one cause stands out.");
   figures.update({{"awaits_client", false}, {"work_seconds", 90}});
   EXPECT_EQ(judged(figures)["advice"],
-            "The workers were busy, and the critical path leaves work for up to 900.");
+            "The workers were busy, and the critical path leaves work for about 900.");
 }
 
 TEST(Efficiency, TimeInTasksMayBeWastedToo) {

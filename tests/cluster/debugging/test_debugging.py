@@ -13,6 +13,7 @@ from typing import Any
 from harness import BIN, ClusterTest, eventually
 
 PATIENT = BIN.parent / "tests/patient"
+SLOW = BIN.parent / "tests/slow"
 SOURCE = pathlib.Path(__file__).with_name("patient.cpp").read_text().splitlines()
 
 
@@ -30,6 +31,9 @@ class PatientTest(ClusterTest):
 
     def admit(self, case: str, number: int, *options: object) -> str:
         return self.troth("submit", *options, "--", PATIENT, case, number, self.release_file).strip()
+
+    def admit_slow(self, *arguments: object, options: tuple[object, ...] = ()) -> str:
+        return self.troth("submit", *options, "--", SLOW, *arguments).strip()
 
     def assert_mentions(self, text: str, *parts: str) -> None:
         for part in parts:
@@ -65,7 +69,7 @@ class WhyTest(PatientTest):
         self.assertRegex(self.troth("why", job), r"slow_setter at \S+ running on node 5 of m\d for \d+ s")
         self.release()
         self.assertEqual(self.wait(job)["result"], "300000")
-        self.assertIn("More machines would", self.troth("why", job))
+        self.assertIn("with no task to run", self.troth("why", job))
 
     def test_busy_workers_neither_hide_the_wait_nor_suffer_from_the_asking(self) -> None:
         job = self.admit("busy", 1000)
@@ -226,6 +230,26 @@ class ReportTest(PatientTest):
         self.assertLessEqual(report["system_seconds"], report["cpu_seconds"])
         self.assertRegex(self.attempt("wait", "--dir", self.dir, report["id"])[2], r"% in tasks.*\n.*\d% nap")
 
+    def test_a_loop_goes_by_its_function(self) -> None:
+        names = [function["name"] for function in self.wait(self.admit_slow("chain", 100, "cured"))["functions"]]
+        self.assertEqual(names[0], "sample")
+        self.assertNotIn("Halving", str(names))
+
+    def test_bytes_are_given_by_function(self) -> None:
+        def mebibytes(case: str, key: str) -> dict[str, int]:
+            functions = self.wait(self.admit_slow(case, 30))["functions"]
+            return {function["name"]: function[key] >> 20 for function in functions if function[key] >> 20}
+
+        self.assertEqual(mebibytes("values", "sent_bytes"), {"make": 30})
+        self.assertEqual(mebibytes("values", "received_bytes"), {"use": 30})
+        self.assertEqual(mebibytes("values", "received_argument_bytes"), {})
+        self.assertEqual(mebibytes("arguments", "received_argument_bytes"), {"use_own": 20})
+
+    def test_a_running_job_is_diagnosed(self) -> None:
+        job = self.admit("lopsided", 6000)
+        self.why_once(job, "So far:", "idle beside queued tasks", "beside tasks of nap that could not move")
+        self.troth("cancel", job)
+
     def test_an_unread_error_is_printed(self) -> None:
         self.assertIn("singular", self.attempt("wait", "--dir", self.dir, self.admit("unread", 1))[2])
 
@@ -265,7 +289,7 @@ class ReportTest(PatientTest):
         self.assertGreater(report["idle_seconds"], report["work_seconds"])
         self.assertGreater(report["parallelism"], 2)
         self.assertGreater(report["time"]["queued"], report["work_seconds"])
-        self.assertIn("beside pinned tasks", report["advice"])
+        self.assertIn("beside tasks of nap that could not move", report["advice"])
 
     def test_moving_large_values_is_network_time(self) -> None:
         report = self.report_of("ship", 30)
@@ -307,6 +331,21 @@ class TraceTest(PatientTest):
         names = {task["args"]["task"] for task in tasks}
         orphans = [task for task in tasks if not names & {task["args"]["parent"], task["args"]["after"]}]
         self.assertEqual([task["args"]["task"] for task in orphans], ["1"])
+
+    def test_moves_and_steals_are_marked(self) -> None:
+        def tasks_of(job: str, name: str) -> list[Any]:
+            self.wait(job)
+            events = self.events_of(job)
+            return [event for event in events if event["ph"] == "X" and event["name"].endswith(f"::{name}")]
+
+        readers = tasks_of(self.admit_slow("values", 6, options=("--trace",)), "use")
+        self.assertCountEqual([task["args"]["came"] for task in readers], ["sent"] * 4 + ["spawned here"] * 2)
+        self.assertEqual({task["args"]["received_bytes"] >> 20 for task in readers}, {1})
+        job = self.admit_slow("pinned", 1000, "cured", options=("--trace",))
+        stolen = [task for task in tasks_of(job, "sample") if task["args"]["came"] == "stolen"]
+        self.assertTrue(stolen)
+        marks = {(event["tid"], event["ts"]) for event in self.events_of(job) if event["name"] == "stolen"}
+        self.assertLessEqual({(task["tid"], task["ts"]) for task in stolen}, marks)
 
     def test_filters(self) -> None:
         job = self.admit("wide", 300, "--trace")
