@@ -1,4 +1,4 @@
-set(examples fib tree_merge colouring knapsack factoring)
+set(examples fib tree_merge colouring knapsack factoring time_loop)
 if(TROTH_HAS_COROUTINES)
   list(APPEND examples wavefront salesman)
 endif()

@@ -2,12 +2,20 @@
 #pragma once
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <span>
 #include <type_traits>
 
 namespace troth {
+
+// For a local socket, since anybody on the host can reach an abstract address, or take a free one.
+inline bool is_own_user(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == ::geteuid();
+}
 
 // `call` is send or recv. Returns false if the other end has gone.
 template <class Call, class Item>

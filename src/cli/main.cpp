@@ -23,6 +23,8 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", "troth " TROTH_VERSION);
   app.require_subcommand(1);
   add_run_command(app);
+  add_drive_command(app);
+  add_link_command(app);
   add_cluster_commands(app);
   add_job_commands(app);
   add_dashboard_command(app);

@@ -145,10 +145,14 @@ void add_job_options(CLI::App& command, JobOptions& options) {
                    "Read the standard input to its end for the program, even if it is not a file");
   command.add_flag("--no-checkpoints", options.no_checkpoints, "Restart from the root after a failure");
   command.add_flag("--trace", options.trace, "Record a trace for 'troth trace'");
+  add_program(command, options.command);
+}
+
+void add_program(CLI::App& command, Names& words) {
   // The parser takes [a,b] for two values, so it only counts these words, and they are taken as given.
-  const auto take_words = [&command, &options](const Names& /*parsed*/) {
+  const auto take_words = [&command, &words](const Names& /*parsed*/) {
     const auto count = std::ranges::count(command.parse_order(), command.get_option("program"));
-    options.command.assign(command_line().end() - count, command_line().end());
+    words.assign(command_line().end() - count, command_line().end());
   };
   command.add_option_function<Names>("program", take_words, "After --, the program and its arguments")
       ->required();

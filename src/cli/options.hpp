@@ -35,13 +35,16 @@ void add_origin_options(CLI::App& command, Origin& origin);
 void add_machine_options(CLI::App& command, Json& settings);
 void add_cluster_options(CLI::App& command, ClusterOptions& options);
 void add_job_options(CLI::App& command, JobOptions& options);
+void add_program(CLI::App& command, Names& words);
 
 void add_cluster_commands(CLI::App& app);
 void add_dashboard_command(CLI::App& app);
 void add_host_commands(CLI::App& app);
 void add_job_commands(CLI::App& app);
+void add_link_command(CLI::App& app);
 void add_rekey_command(CLI::App& app);
 void add_down_command(CLI::App& app);
+void add_drive_command(CLI::App& app);
 void add_retire_command(CLI::App& app);
 void add_run_command(CLI::App& app);
 

@@ -1,5 +1,5 @@
 add_library(troth_control STATIC
-  abandoned_drafts.cpp acceptor.cpp addresses.cpp caller.cpp checks.cpp connection.cpp diagnosis.cpp failure_domains.cpp
+  abandoned_drafts.cpp acceptor.cpp addresses.cpp caller.cpp carry.cpp checks.cpp connection.cpp diagnosis.cpp failure_domains.cpp
   files.cpp findings.cpp job_environment.cpp loop.cpp policy.cpp process.cpp program_version.cpp unfinished_files.cpp
   variables_file.cpp)
 target_link_libraries(troth_control PUBLIC troth_security)

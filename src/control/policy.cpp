@@ -295,6 +295,7 @@ void merge(Tally& into, const Tally& other) {
   into.stillness.include(other.stillness);
   into.longest_task_seconds = std::max(into.longest_task_seconds, other.longest_task_seconds);
   if (into.note.empty()) into.note = other.note;
+  into.is_idle |= other.is_idle;
   into.histories_would_fit |= other.histories_would_fit;
   into.histories_would_not_fit |= other.histories_would_not_fit;
   into.failed_epoch = std::max(into.failed_epoch, other.failed_epoch);

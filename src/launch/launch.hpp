@@ -109,9 +109,8 @@ inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_
                                                    "MKL_NUM_THREADS", "BLIS_NUM_THREADS"};
 
 inline constexpr const char* second_run_error =
-    "troth::run was called a second time, and a job can have only one call; put the loop in the root task, "
-    "or "
-    "run a job for each step";
+    "troth::run was called a second time, and a job can have only one call; to call tasks from a loop in "
+    "main(), use a troth::driver (docs/driver.md)";
 inline constexpr const char* advice_on_killed_child =
     "if the program means that, use `timeout` without `-s KILL`, or end the command with `|| exit 1`";
 

@@ -1,10 +1,11 @@
-// run: a cluster that lasts for one job.
+// run and drive: a cluster that lasts for one job, or for one program that makes its own.
 #include <fmt/format.h>
 
 #include "cli/commands/checkup.hpp"
 #include "cli/commands/logs.hpp"
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
+#include "cli/launch/driven_program.hpp"
 #include "cli/launch/job_folder.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/lost_machines.hpp"
@@ -174,6 +175,11 @@ class OwnCluster {
     if (hosts_) hosts_->note_delivered();
   }
 
+  void let_go(const Driven& driven) {
+    if (!driven.has_emitted) lease_.spare_only({});
+    if (!driven.has_emitted && hosts_) hosts_->spare_only({});
+  }
+
  private:
   Names lost_machines() {
     if (hosts_) return hosts_->lost_hosts();
@@ -228,14 +234,45 @@ int run(RunOptions& options) {
   }
 }
 
+int drive(const RunOptions& options) {
+  const bool in_slurm = in_slurm_job() && !options.no_slurm && !is_remote(options.cluster);
+  catch_interrupts();
+  if (!options.out.empty()) require_writable(options.out);
+  const auto run_program = [&](const fs::path& dir, const std::function<void()>& check) {
+    return drive_program(dir, options.job.command, options.out, check);
+  };
+  if (const auto step = in_slurm && options.cluster.machines == 0 ? current_slurm_step() : std::nullopt)
+    return drive_under_slurm(*step, options.cluster,
+                             [&](const fs::path& dir) { return run_program(dir, {}); });
+  if (in_slurm) export_memory_limit(ask_memory_limits());
+  OwnCluster cluster(options, "");
+  const Driven driven = run_program(cluster.dir(), cluster.watch(""));
+  cluster.let_go(driven);
+  return driven.status;
+}
+
+void add_own_cluster_options(CLI::App& command, RunOptions& options) {
+  command.add_option("--dir", options.cluster.dir, "The cluster's folder; the default is a temporary one");
+  add_cluster_options(command, options.cluster);
+  command.add_flag("--no-slurm", options.no_slurm, "Run on this host alone, even inside a step of srun");
+}
+
 }  // namespace
+
+void add_drive_command(CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  CLI::App& command =
+      *app.add_subcommand("drive", "Start a cluster, run a program whose troth::driver uses it, and stop it");
+  add_own_cluster_options(command, *options);
+  command.add_option("--out", options->out, "The folder for emitted files; the default is the current one");
+  add_program(command, options->job.command);
+  command.callback([options] { throw Exit{drive(*options)}; });
+}
 
 void add_run_command(CLI::App& app) {
   const auto options = std::make_shared<RunOptions>();
   CLI::App& command = *app.add_subcommand("run", "Start a cluster, run one job on it, and stop it");
-  command.add_option("--dir", options->cluster.dir, "The cluster's folder; the default is a temporary one");
-  add_cluster_options(command, options->cluster);
-  command.add_flag("--no-slurm", options->no_slurm, "Run on this host alone, even inside a step of srun");
+  add_own_cluster_options(command, *options);
   command.add_flag("--json", options->json, "Print one JSON object");
   command.add_option("--out", options->out,
                      "The folder for the result's files; the default is the current one");

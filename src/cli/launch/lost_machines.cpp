@@ -90,6 +90,7 @@ bool LossWatch::is_stuck() const {
       if (machine.at("state") == "up") up.insert(machine.at("name").get<std::string>());
     }
     if (up.size() < 2 && status["machines"].size() > 1) return true;
+    if (job_.empty()) return false;
     const Json job = client.try_call("wait", {{"job", job_}, {"at_once", true}}, 0s);
     const bool has_attempt = job.contains("tasks_waiting");
     return !has_attempt && job.contains("input_copies") &&

@@ -90,11 +90,12 @@ class Task {
         meeting_(fs::absolute(cluster.dir / name_meeting(step, cluster.disk)), step.task, step.tasks),
         lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
 
-  int run(const JobOptions& job, const Reporter& report) {
+  // With `drive` there is no job, and nothing to report.
+  int run(const JobOptions& job, const Reporter& report, const Drive& drive = {}) {
     std::optional<int> status;
     try {
       start(job);
-      status = see_through(report);
+      status = drive ? serve_driver(drive) : see_through(report);
     } catch (const Finished&) {
       status.reset();
     } catch (const std::exception& error) {
@@ -198,15 +199,16 @@ class Task {
     require_settings_for_many(cluster_.settings);
     plan_.checkpoints = LastingCheckpoints::folder_for(job, shared ? checkpoint_root() : "",
                                                        cluster_.settings.contains("checkpoint_dir"));
-    prepare_to_resume(job);
-    Parcel& parcel = parcel_.emplace(wrap(job));
-    // The loss of any node stops srun's input, and this one has the only copy of what has come.
-    add_input_if_it_ends(parcel);
-    plan_.job = parcel.submission.id;
+    if (!job.command.empty()) {
+      prepare_to_resume(job);
+      // The loss of any node stops srun's input, and this one has the only copy of what has come.
+      add_input_if_it_ends(parcel_.emplace(wrap(job)));
+      plan_.job = parcel_->submission.id;
+    }
     plan_.limits = ask_memory_limits();
     plan_.order.credentials = credentials_in(meeting_.folder()).pack();
     require_fit(lease_.dir(), cluster_.settings, step_.tasks);
-    plan_.job_folder = make_slurm_job_folder(out_, cluster_.dir);
+    if (parcel_) plan_.job_folder = make_slurm_job_folder(out_, cluster_.dir);
     plan_.order.join = {start_machine(hint)};
     plan_.order.founding_machines = 0;
     write_peers(meeting_.folder(), plan_.order.join);
@@ -214,7 +216,7 @@ class Task {
     Client client(keeper_folder());
     await_machines(client, step_.tasks, meeting_limit, [&] { meeting_.leave_if_finished(); });
     write_peers(meeting_.folder(), keeper_addresses(client));
-    hand_in(client);
+    parcel_ ? hand_in(client) : meeting_.post("job", "");
   }
 
   void hand_in(Client& client) {
@@ -234,7 +236,7 @@ class Task {
     order.settings["failure_domain"] = cluster_.settings.value("failure_domain", nearest_switch());
     if (!plan_.checkpoints.empty()) order.settings.update(checkpoints_.emplace(plan_.checkpoints).settings());
     std::string address = start_host(keeper_folder(), order, hint, lease_.leash());
-    output_.emplace(lease_.dir(), plan_.job, plan_.job_folder);
+    if (!plan_.job.empty()) output_.emplace(lease_.dir(), plan_.job, plan_.job_folder);
     reviver_.emplace(1s,
                      [this, keeper = KeeperReviver(keeper_folder(), step_.node, lease_.leash())]() mutable {
                        if (!keeper.keep_alive()) bid_farewell();
@@ -289,6 +291,21 @@ class Task {
           !status.contains("again") && !status.contains("try_others") && status.value("problem", "").empty();
       waiting = !is_sure || std::ranges::any_of(status.at("machines"), goes_first);
     }
+  }
+
+  // The program is on the first node alone, so the run ends with that.
+  int serve_driver(const Drive& drive) {
+    std::optional<Repeater> watch;
+    if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
+    if (step_.task != 0) {
+      if (await_first("finished")) throw Finished();
+      submitted_ = false;
+      throw std::runtime_error(
+          fmt::format("the task on {} died, and the program with it", plan_.nodes.front()));
+    }
+    const Driven driven = drive(meeting_.folder());
+    meeting_.finish(driven.has_emitted ? Json::object() : Json{{"copies", Names()}});
+    return driven.status;
   }
 
   int see_through(const Reporter& report) {
@@ -370,6 +387,12 @@ fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
       "troth-" + slurm_job_name() + (step.empty() || step == interactive_step ? "" : "." + step);
   const fs::path parent = !out.empty() ? out : dir.empty() || ::access(".", W_OK) == 0 ? "." : dir;
   return make_job_folder(parent, keeper::plain_name(name));
+}
+
+int drive_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const Drive& drive) {
+  drop_stalled_remarks();
+  if (step.task == 0) warn_of_unused_cores();
+  return Task(step, cluster, "").run({}, {}, drive);
 }
 
 int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,

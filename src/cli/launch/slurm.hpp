@@ -5,6 +5,7 @@
 // outlives any one node.
 #pragma once
 
+#include "cli/launch/driven_program.hpp"
 #include "cli/launch/lease.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/submission.hpp"
@@ -33,5 +34,9 @@ using Reporter = std::function<Handover(Client& client, const Json& job, const f
 
 [[nodiscard]] int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
                                   const fs::path& out, const Reporter& report);
+
+// For `troth drive`: the first task calls `drive` with the cluster's folder, and the others wait for that.
+using Drive = std::function<Driven(const fs::path&)>;
+[[nodiscard]] int drive_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const Drive& drive);
 
 }  // namespace troth::cli

@@ -39,7 +39,8 @@ struct JobRecord {
   double submitted_at = 0;       // seconds of the Unix clock
   std::string state = "queued";  // or running, done, failed, cancelled
   std::string error;
-  bool held = false;  // clients are told that as its state, once its attempt has stopped
+  bool held = false;           // clients are told that as its state, once its attempt has stopped
+  bool is_unattended = false;  // it is held only until its driver is heard again
   std::uint32_t attempts = 0;
   std::uint32_t cores = 0;  // this and the next are of the latest
   std::uint64_t peak_bytes = 0;
@@ -89,7 +90,7 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result,
            result_figures, start_seconds, figures, history, narrowings, groups, ungrouped, held, segments,
            protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
-           groups_saved, setback, lessons, emitters_libraries)
+           groups_saved, setback, lessons, emitters_libraries, is_unattended)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

@@ -36,9 +36,12 @@ struct Submission {
   std::map<std::string, Source> sources;  // further inputs, by name
   std::set<std::string> shared_inputs;    // those of `inputs` whose blob has only their InputChecksums
   std::string out;                        // where machines are to write the result's files, or ""
+  bool driven = false;                    // a troth::driver gives it its tasks
+  double hold_after_seconds = 60;         // of that driver's silence
 };
 TROTH_JSON(Submission, id, command, program, inputs, environment, machines, checkpoints, trace,
-           lacks_standard_input, origins, priority, least_machines, whole_result, sources, shared_inputs, out)
+           lacks_standard_input, origins, priority, least_machines, whole_result, sources, shared_inputs, out,
+           driven, hold_after_seconds)
 
 inline constexpr const char* unsent_input_error =
     "the program read its standard input, which was not sent with the job; redirect it from a file, or give "

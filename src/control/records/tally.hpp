@@ -80,11 +80,12 @@ struct Tally {
   std::int64_t final_epoch = -1;    // cuts from this one on began after the latest pause did
   std::int64_t passing_epoch = -1;  // the latest that saved a running task as not yet begun
   launch::Stillness stillness{};
+  bool is_idle = false;  // the job can do nothing until a call or a message comes
 };
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, parts, note, epoch, safe, failed_epoch, uncopied_epoch,
            histories_would_fit, histories_would_not_fit, groups, final_epoch, passing_epoch,
-           longest_task_seconds, stillness)
+           longest_task_seconds, stillness, is_idle)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

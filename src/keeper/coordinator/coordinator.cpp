@@ -366,6 +366,7 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
   if (const Json moment = request.value("moment", Json()); !moment.is_null() && !timeline_.has(moment))
     return reply_if_current(refusal(gone_back_error(id)), reply);
   if (type == "delete") return remove(*job, reply);
+  if (request.contains("driver_is_busy")) job->hear_driver(request["driver_is_busy"]);
   if ((type == "resume" || type == "post") && is_too_old(job->record()))
     return reply_if_current(refusal(advice_on_too_old(job->record())), reply);
   if (type == "post" || type == "letters") {

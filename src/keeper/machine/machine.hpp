@@ -18,6 +18,7 @@
 namespace troth::keeper {
 
 class AttemptAudit;
+class DeskDoor;
 
 struct Machine {
   Member self;
@@ -49,6 +50,7 @@ struct Machine {
   std::atomic<bool> locked_out = false;         // the last coordinator had a later one
   std::set<std::uint16_t> etcd_ports;           // set once, before any job; no node may listen there
   std::map<std::string, AttemptAudit*> audits;  // by the attempt's token; the loop's
+  std::map<std::string, DeskDoor*> desks;       // likewise
   // The receipts that the latest `troth forget` has shown.
   std::atomic<std::shared_ptr<const Json>> receipts{std::make_shared<const Json>(Json::object())};
 

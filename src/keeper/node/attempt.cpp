@@ -241,6 +241,10 @@ void Attempt::follow(const Signal& signal) {
     }
     if (signal.committed != before.committed && signal.committed.attempt == order_.attempt)
       root.send({{"type", "committed"}, {"epoch", signal.committed.epoch}});
+    if (order_.submission.driven && signal.started && !door_)
+      door_.emplace(machine_, order_.token, layout_.key);
+    if (door_ && signal.committed != before.committed && signal.committed.attempt == order_.attempt)
+      root.send({{"type", "synced"}, {"epoch", signal.committed.epoch}});
     if (signal.abandoned_epoch != before.abandoned_epoch) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
@@ -367,6 +371,10 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_done(message);
   } else if (type == "mail") {
     on_mail(domain, message);
+  } else if (type == "clear") {
+    clear_to_leave([this, serial = message.at("serial")](const launch::LibraryCopies&) {
+      tell_root({{"type", "cleared"}, {"serial", serial}});
+    });
   } else if (type == "answer") {
     on_answer(domain, message);
   }
@@ -627,6 +635,7 @@ void Attempt::tick() {
 Tally Attempt::tally() const {
   Tally total = checkpoint_;
   for (const Domain& domain : domains_) merge(total, domain.progress);
+  if (mail_ && mail_->is_fetching()) total.is_idle = false;
   if (const std::string note = mail_ ? mail_->note() : ""; !note.empty()) total.note = note;
   if (total.note.empty() && prepared_ && prepared_->output && prepared_->output->was_cut())
     total.note = fmt::format("what its tasks print on {} has been cut", machine_.self.name);

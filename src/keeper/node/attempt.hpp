@@ -7,6 +7,7 @@
 #include "keeper/node/attempt_audit.hpp"
 #include "keeper/node/attempt_mail.hpp"
 #include "keeper/node/checkpoint_copier.hpp"
+#include "keeper/node/desk_door.hpp"
 #include "keeper/node/launcher.hpp"
 #include "keeper/node/root_exit.hpp"
 #include "keeper/node/sampler.hpp"
@@ -135,6 +136,7 @@ class Attempt {
   std::optional<CheckpointCopier> copier_;
   const std::shared_ptr<LatestMoment> latest_ = std::make_shared<LatestMoment>(order_.moment);
   std::optional<AttemptMail> mail_;
+  std::optional<DeskDoor> door_;
   Sampler sampler_;
   SharedInputWatch shared_inputs_{machine_.loop, order_};
   AttemptAudit audit_of_all_{machine_, order_, position_, address_of_,

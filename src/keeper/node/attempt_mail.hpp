@@ -23,6 +23,7 @@ class AttemptMail {
   void take(std::uint32_t domain, const std::vector<launch::MailRequest>& requests);
   // For `status`, or "".
   [[nodiscard]] std::string note() const;
+  [[nodiscard]] bool is_fetching() const { return is_fetching_; }
 
  private:
   // Each of these three has one thread at most.

@@ -9,17 +9,10 @@ namespace {
 
 constexpr unsigned max_input_readers = 256;
 
-// Anybody on the host can reach an abstract address.
-bool is_own_user(const Descriptor& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == ::geteuid();
-}
-
 void serve_node(const Descriptor& node, PlacedInputs& inputs,
                 const std::function<void(const Verdict&)>& complain) {
   launch::RangeRequest request;
-  if (!is_own_user(node) || !transfer(::recv, node.get(), &request, 1)) return;
+  if (!is_own_user(node.get()) || !transfer(::recv, node.get(), &request, 1)) return;
   try {
     inputs.read(request, [&](std::string_view bytes) {
       return transfer(::send, node.get(), bytes.data(), bytes.size());

@@ -6,6 +6,7 @@
 #include "keeper/groups/bundle_folder.hpp"
 #include "keeper/groups/group_stores.hpp"
 #include "keeper/node/attempt_audit.hpp"
+#include "keeper/node/desk_door.hpp"
 #include "keeper/node/trial_start.hpp"
 
 namespace troth::keeper {
@@ -88,6 +89,7 @@ void add_attempt_requests(RequestTable& table, Machine& machine, Tree& tree, Sup
     return try_start(machine, request.at("order"), address_of, 1s * request.at("seconds").get<unsigned>());
   });
   table.add("audit", std::bind_front(AttemptAudit::serve, std::ref(machine)));
+  table.add_last("line", std::bind_front(DeskDoor::serve, std::ref(machine)));
   table.add_exchange("logs", std::bind_front(send_logs, std::ref(machine)));
 
   table.add_exchange("copy", [&](Connection& sender, const Json& request) {

@@ -72,7 +72,8 @@ class Allotter {
     if (seat.holder == index) return Cost::own;
     if (seat.holder == nobody || (seat.holder < index && !runs(seat.holder))) return Cost::idle;
     const Bid& holder = bids_[seat.holder];
-    const bool is_lower = holder.priority < bids_[index].priority;
+    const bool is_lower = holder.priority < bids_[index].priority ||
+                          (seat.holder > index && holder.since >= bids_[index].lent_since);
     // It gives way once it runs again, or has to wait.
     if (!runs(seat.holder) && holder.has_groups) return Cost::too_much;
     if (!runs(seat.holder)) return is_lower ? Cost::claimed_by_lower : Cost::claimed;

@@ -33,8 +33,9 @@ struct Bid {
   bool has_groups = false;  // that run on those all the same
   bool gives_way = true;    // it can stop without losing its work
   bool has_run = false;
-  bool keeps_place = true;  // as in invariant 3
-  Instant since;            // when its attempt began, or when it began to wait for other jobs
+  bool keeps_place = true;              // as in invariant 3
+  Instant since;                        // when its attempt began, or when it began to wait for other jobs
+  Instant lent_since = Instant::max();  // it takes back all that jobs of its priority have begun on since
 };
 
 struct Grant {

@@ -260,6 +260,7 @@ Instant Checkpointer::next_cut() const {
     // The last did not do: it failed, or lacks some work. Nothing runs meanwhile.
     return std::max(std::min(next_, cut_at_ + cut_policy.shortest_interval), not_before_);
   }
+  if (is_hurried_ && next_ != Instant::max() && committed_.value_or(false)) return not_before_;
   const std::uint32_t groups =
       domain_.attempt.kind == Attempt::Kind::group && !fixed_interval_ ? domain_.attempt.job_width : 1;
   return std::max({next_, not_before_, cut_at_ + cut_policy.least_interval_for(groups)});
@@ -299,7 +300,7 @@ void Checkpointer::tend(Instant now) {
   if (now < (planted<"stall-hidden"> ? next_ : next_cut())) return;
   next_ = Instant::max();
   if (cancelled_.load()) return;
-  wave_done_ = false;
+  wave_done_ = is_hurried_ = false;
   cut_at_ = now;
   const bool last_committed = *std::exchange(committed_, std::nullopt);
   waves_.ask(Inquiry::arm, {domain_.cut.epoch.load(), last_committed ? 1U : 0U, final_epoch_ ? 1U : 0U},

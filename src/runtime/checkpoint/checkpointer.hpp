@@ -39,6 +39,8 @@ class Checkpointer final : public Checkpoints {
   // For domain 0.
   void start();
   void put_off(Instant until) override { not_before_ = until; }
+  // Cuts as soon as the last is settled, unless that has failed.
+  void hurry() { is_hurried_ = true; }
   void expect(const CutOutlook& outlook);
   void settled(Epoch epoch, bool committed);
   void tend(Instant now);
@@ -111,6 +113,7 @@ class Checkpointer final : public Checkpoints {
   CutOutlook outlook_;
   std::uint64_t work_at_cut_ = 0;
   bool wave_done_ = true;
+  bool is_hurried_ = false;
   std::optional<bool> committed_ = true;
 };
 

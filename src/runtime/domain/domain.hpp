@@ -61,6 +61,7 @@ struct Attempt {
   std::string envelope_prefix{};
   std::uint32_t job_width = 1;  // these two are as in a Launch
   bool inherits_groups = false;
+  bool is_driven = false;  // its root is spawned only when its driver closes
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
 
@@ -195,6 +196,7 @@ struct Domain {
   std::atomic<std::size_t> withheld_tasks{0};  // see job/groups.hpp
   std::atomic<Waiter*> newly_withheld{nullptr};
   Outbox outbox{};
+  DriverSide driver{};
   std::atomic<int> failure_state{0};
   std::array<char, 4096> failure{};
   std::atomic<bool> has_watched{false};
@@ -209,7 +211,7 @@ inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {
 
 // Such a task is domain 0's, whatever its hints.
 inline bool is_for_root_domain(const Domain& domain, const TaskSpec& spec) {
-  return is_withheld(domain, spec) || spec.kind == receive_kind;
+  return is_withheld(domain, spec) || spec.kind == receive_kind || spec.duty() == Duty::name;
 }
 
 }  // namespace troth::runtime

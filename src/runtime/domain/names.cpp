@@ -43,6 +43,8 @@ Site site_of(detail::SourceLine where) {
   return {offset < image_bytes() ? static_cast<std::uint32_t>(offset) : 0, where.line};
 }
 
+detail::SourceLine line_of(Site site) { return detail::SourceLine(&__ehdr_start[site.file], site.line); }
+
 std::string describe(const Origin& promise) {
   const std::string_view label(promise.label.data(), promise.label_size);
   return fmt::format("promise {}#{:016x} (made by task {} at {}:{})",

@@ -29,6 +29,7 @@ inline std::uint64_t hash_of(const Address& address) {
 }
 
 Site site_of(detail::SourceLine where);
+detail::SourceLine line_of(Site site);
 std::string describe(const Origin& promise);
 // A task's result is a promise too.
 std::string describe(const TaskSpec& task);

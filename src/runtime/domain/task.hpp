@@ -19,8 +19,8 @@ inline constexpr std::uint32_t any_worker = UINT32_MAX;
 inline constexpr std::uint32_t forward_kind =
     0;  // passes its one input on as its result, unless it has a Duty
 
-// See task/dropping.hpp and task/asks.cpp.
-enum class Duty : std::uint8_t { none, gate, table, ask, entry };
+// See task/dropping.hpp, task/asks.cpp and driver/remotes.hpp.
+enum class Duty : std::uint8_t { none, gate, table, ask, entry, name };
 
 // What a task is, apart from its arguments. It has no padding, and is sent and saved as it is.
 struct TaskSpec {

@@ -64,7 +64,8 @@ std::string unset_promises(const Domain& domain) {
   domain.cells.each([&](const Cell& cell) {
     if ((cell.references.load() & ~linked_bit) == 0 || cell.is_set()) return;
     if (cell.origin != nullptr && promises.size() < most_named) promises.push_back(describe(*cell.origin));
-    if (cell.producer != nullptr && results.size() < 2) results.push_back(describe(cell.producer->spec));
+    if (cell.producer != nullptr && cell.producer->spec.duty() != Duty::name && results.size() < 2)
+      results.push_back(describe(cell.producer->spec));
   });
   std::string lines;
   for (const std::string& line : promises.empty() ? results : promises) lines += line + '\n';
@@ -306,8 +307,11 @@ void Conductor::on_quiet(const Answer& answer) {
   if (answer.sums[held] != 0) return stall_breaker_.start([this] { next_wave_ = {}; });
   if (!answer.lines.empty()) return domain_.fail(answer.lines.substr(0, answer.lines.find('\0')));
   if (mail_.unsent_messages() != 0) return await_messages(answer);
+  if (awaits_driver(answer.sums[unfinished])) return;
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
+    domain_.driver.is_being_judged = true;
     return waves_.ask(Inquiry::tables, {}, [=, this](const Answer& dropped) {
+      domain_.driver.is_being_judged = dropped.sums[0] == 0;
       dropped.sums[0] != 0 ? look_again() : report_deadlock(stuck);
     });
   }
@@ -324,9 +328,21 @@ void Conductor::on_quiet(const Answer& answer) {
   error_rounds_.find_unread([this](const UnreadErrors& unread) { finish(unread); });
 }
 
+// A driver may yet ask its tables, so they are closed only if a get has been waiting in a quiet job.
+bool Conductor::awaits_driver(std::uint64_t stuck) {
+  if (!domain_.attempt.is_driven || finishing() || root_->is_set()) return false;
+  const Instant awaited = domain_.driver.awaited_since.load();
+  if (stuck != 0 && awaited != Instant{} && std::exchange(awaited_when_quiet_, awaited) == awaited)
+    return false;
+  domain_.driver.is_idle.store(awaited == Instant{});
+  next_wave_ = domain_.clock.now() + patient_gap;
+  return true;
+}
+
 void Conductor::await_messages(const Answer& quiet) {
   const bool goes_on =
       mail_.drop_unwanted(aftermath_.needs_no_message(quiet.sums[for_aftermath], quiet.sums[unfinished]));
+  domain_.driver.is_idle.store(!goes_on);
   next_wave_ = domain_.clock.now() + (goes_on ? Duration(eager_gap) : Duration(patient_gap));
   // The sender may first want a file of another group, which needs this one's machine.
   if (is_group() && !goes_on && ++waves_for_messages_ > group_patience_for_messages / patient_gap)

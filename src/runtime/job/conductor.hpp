@@ -62,6 +62,7 @@ class Conductor {
     return std::min({next_wave_, next_look_, stall_breaker_.next_deadline(),
                      asks_if_busy_ ? Instant::max() : groups_.patient_until()});
   }
+  [[nodiscard]] bool has_started() const { return started_; }
   [[nodiscard]] bool finishing() const { return result_ != nullptr || is_writing(); }
 
  private:
@@ -76,6 +77,7 @@ class Conductor {
   Answer totals();
   void on_idle(const Answer& answer);
   void on_quiet(const Answer& answer);
+  bool awaits_driver(std::uint64_t stuck);
   void await_messages(const Answer& quiet);
   void report_deadlock(std::uint64_t stuck);
   void start_writing();
@@ -109,6 +111,7 @@ class Conductor {
   bool awaits_frees_ = false;  // the last pieces were dropped after the present waves began
   Instant started_at_;
   Instant result_at_;
+  Instant awaited_when_quiet_;
   Instant next_look_for_trials_ = Instant::max();
   Instant next_look_ = Instant::max();  // for tasks that have outlasted the root's value
   Instant next_wave_ = Instant::max();

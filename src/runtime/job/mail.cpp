@@ -30,6 +30,7 @@ void Mail::tend() {
 
 void Mail::ready(std::uint32_t serial) {
   const auto entry = (asked_.contains(serial) ? asked_ : unsent_).extract(serial);
+  flow_.domain().driver.is_idle.store(false);
   if (entry) flow_.make_ready(*entry.mapped());
 }
 

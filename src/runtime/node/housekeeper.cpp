@@ -49,7 +49,7 @@ Housekeeper::Housekeeper(Domain& domain, Host& host, const MakeTransport& make_t
     restorer_.start(options.parts, [this] { checkpointer_.start(); });
   } else if (domain.index == 0) {
     conductor_.hold_root();
-    conductor_.spawn_root();
+    if (!domain.attempt.is_driven) conductor_.spawn_root();
     conductor_.start(0);
     checkpointer_.start();
   }

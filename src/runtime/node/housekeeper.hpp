@@ -56,6 +56,11 @@ class Housekeeper {
   void mail_answered(std::uint32_t serial, bool is_ready) {
     is_ready ? conductor_.mail().ready(serial) : conductor_.mail().unsent(serial);
   }
+  // For the driver's desk, in domain 0.
+  [[nodiscard]] Worker& context() { return context_; }
+  [[nodiscard]] bool has_started() const { return conductor_.has_started(); }
+  void spawn_root() { conductor_.spawn_root(); }
+  void hurry_checkpoint() { checkpointer_.hurry(); }
 
  private:
   void on_message(Message& message);

@@ -30,6 +30,7 @@
 #include "runtime/node/starting.hpp"
 #include "runtime/store/memory_disk.hpp"
 #include "runtime/store/scratch_disk.hpp"
+#include "runtime/task/outside.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
 
@@ -132,6 +133,8 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.envelope_prefix = launch.control_fd >= 0 ? launch::envelope_prefix : draft_prefix();
   attempt.job_width = std::max(launch.job_width, 1U);
   attempt.inherits_groups = launch.inherits_groups;
+  attempt.is_driven = entry == nullptr && launch.bundles.empty();
+  if (entry == nullptr) attempt.entry = [](std::vector<std::string>) { return ready(report{}); };
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
   if (!launch.bundles.empty()) make_group(attempt, launch.bundles);
   return attempt;
@@ -305,7 +308,7 @@ void tell_keeper(const nlohmann::json& message) {
 }  // namespace troth::runtime
 
 int troth::detail::run_job(int argc, char** argv, Entry entry) {
-  if (runtime::has_run.exchange(true)) runtime::refuse_second_run();
+  if (runtime::has_run.exchange(true) || runtime::outside != nullptr) runtime::refuse_second_run();
   const bool has_keeper = std::getenv(launch::launch_variable) != nullptr;  // NOLINT(concurrency-mt-unsafe)
   runtime::FloatMode::of_job = runtime::FloatMode::of_thread().without_flags();
   const runtime::WithoutTraps without_traps;

@@ -24,6 +24,7 @@
 #include "runtime/inspect/lock_deadlock.hpp"
 #include "runtime/inspect/memory_census.hpp"
 #include "runtime/inspect/output_files.hpp"
+#include "runtime/node/driver_desk.hpp"
 #include "runtime/node/starting.hpp"
 
 namespace troth::runtime {
@@ -76,6 +77,7 @@ void ProcessHost::await_own_threads() {
   background_.wait();
   store_work_.wait();
   if (listener_.joinable()) listener_.join();
+  desk_.reset();
 }
 
 // Tasks may still be running, so nothing is unwound.
@@ -101,6 +103,9 @@ void ProcessHost::tell(const nlohmann::json& message) {
 
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
+  if (domain_.attempt.is_driven && domain_.index == 0)
+    desk_ =
+        std::make_unique<DriverDesk>(launch_, domain_, threads, std::bind_front(&ProcessHost::tell, this));
   if (has_keeper()) {
     tell({{"type", "started"}, {"protocol", launch::protocol}, {"pids", nodes}, {"identity", identity}});
   }
@@ -182,6 +187,8 @@ void ProcessHost::obey(const nlohmann::json& order) {
       for (const std::uint32_t serial : order.at("serials"))
         housekeeper.mail_answered(serial, type == "mail_ready");
     });
+  } else if (type == "cleared" || type == "synced") {
+    if (desk_) desk_->obey(order);
   } else if (type == "ask") {
     const nlohmann::json& what = order.at("what");
     nlohmann::json answer = what.contains("libraries")
@@ -227,6 +234,7 @@ void ProcessHost::tell_progress() {
         {"fraction", domain_.progress.whole()},
         {"parts", domain_.progress.parts()},
         {"note", note},
+        {"is_idle", domain_.driver.is_idle.load()},
         {"histories_would_fit", would_fit},
         {"histories_would_not_fit", lacks_histories && !would_fit},
         {"nodes", inspector_.observe_nodes()},
@@ -290,7 +298,7 @@ void ProcessHost::finished(const report& result, const Totals& totals) {
     if (unread.count > unread.first.size())
       complain(fmt::format("{} errors in all were not read", unread.count));
     if (totals.leaked_promises != 0) complain(fmt::format("{} promises leaked", totals.leaked_promises));
-    print_text(result.text);
+    if (!domain_.attempt.is_driven) print_text(result.text);
     for (const std::string& message : spared) complain(message);
     if (!spared.empty()) leave("");
     ended_.store(true);

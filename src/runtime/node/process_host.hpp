@@ -20,6 +20,8 @@
 
 namespace troth::runtime {
 
+class DriverDesk;
+
 class ProcessHost final : public Host {
  public:
   // Without a keeper, `launch.control_fd` is negative and `libraries` is null.
@@ -97,6 +99,7 @@ class ProcessHost final : public Host {
   SegmentFile segment_{launch_};                                               // likewise
   DirectMail direct_mail_;
   std::mutex telling_;
+  std::unique_ptr<DriverDesk> desk_;
   HelperThreads helpers_;  // the background's
   BackgroundWork background_;
   BackgroundWork store_work_;

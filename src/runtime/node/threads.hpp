@@ -65,6 +65,10 @@ class Threads final : private Processor {
 
   // For other threads that need the agent.
   template <class Use>
+  bool try_with_housekeeper(const Use& use) {
+    return pool_.try_with_housekeeper(use);
+  }
+  template <class Use>
   void with_housekeeper(const Use& use) {
     while (!pool_.try_with_housekeeper(use)) std::this_thread::sleep_for(std::chrono::microseconds(20));
     wakeups_.wake_agent();

@@ -154,6 +154,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   // A value that tasks are not about to read stays at its home while there is no room for it.
   const std::size_t needed = value.total_bytes - shared.known_bytes;
   const bool declines = proxy.address != root_address && needed >= least_declined_bytes &&
+                        &proxy != domain.driver.insisted.load(relaxed) &&
                         !CopyCache(flow).has_room_for(needed);
   if (end_attach_with_own_copy(proxy) || (declines && flow.announce(proxy, value.total_bytes))) {
     directory.lock(proxy)->evicted = declines;

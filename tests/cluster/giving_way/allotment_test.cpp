@@ -45,6 +45,15 @@ TEST(Allotment, AnUrgentJobTakesIdleMachinesFirstAndThenThoseOfTheLastJob) {
   EXPECT_EQ(grants[2].action, Action::give_way);
 }
 
+TEST(Allotment, AJobThatHasLentItsMachinesTakesAllBackFromOneThatRunsOrHasJustStopped) {
+  std::vector bids{waiting("lender", 0, 1, 4), running("borrower", 0, machines(0, 4))};
+  bids[0].lent_since = Instant();
+  EXPECT_EQ(allot(machines(0, 4), bids)[1].machines, machines(0, 4));
+  bids[1].stance = Bid::Stance::rests;
+  bids[1].claims = true;
+  EXPECT_EQ(allot(machines(0, 4), bids)[0].machines, machines(0, 4));
+}
+
 TEST(Allotment, ALaterJobFillsIdleMachinesOnlyUntilAnEarlierOneCanStart) {
   std::vector bids{running("long", 0, machines(0, 3)), waiting("wide", 0, 4, 4), waiting("small", 0, 1, 1)};
   EXPECT_EQ(allot(machines(0, 4), bids)[1].jobs, Names{"long"});

@@ -196,6 +196,7 @@ void Job::advance(const Tallies& tallies) {
   if (!current_) restarts_.note_waiting(now());
   if (!current_) return shelter_checkpoint();
   if (const auto own = tallies.find(current_->order().token); own != tallies.end()) hear(own->second);
+  if (!current_->ending()) watch_callers();
   if (!current_->ending()) watch_trunk();
   if (!current_->ending()) current_->signal().finishing ? finish() : drive();
   const std::optional<Ending> ending = current_ ? current_->ending() : std::nullopt;
@@ -457,7 +458,7 @@ void Job::end(const std::string& state, const std::string& error) {
   record_.figures["seconds"] = seconds();
   record_.crashes.clear();
   record_.exit_sites = Names();
-  record_.held = false;
+  record_.held = record_.is_unattended = false;
   current_.reset();
   mover_.reset();
   found_.reset();
@@ -556,6 +557,9 @@ Json Job::summary() const {
   summary["waiting"] = leave_of_all() && crew_.is_vacating() ? "saving the work of its groups" : waiting_;
   summary["waits_for"] = waits_for_;
   summary["held"] = saved_.held;
+  summary["idle"] = is_idle();
+  if (saved_.is_unattended) summary["waiting"] = "its driver is silent";
+  if (saved_.submission.driven) summary["desk"] = desk();
   summary["queued_again"] = state() == "running" && !current_ && placement_.is_aside();
   if (delivery_) summary["out_token"] = delivery_->token();
   if (const Job* const source = current_ ? nullptr : awaited_source()) {

@@ -53,6 +53,11 @@ class Job {
     return identity == (current_ ? current_->identity() : record_.identity);
   }
 
+  // These are in job_callers.cpp. A call is a message, or a word from a driver that is busy.
+  void note_call();
+  void hear_driver(bool is_busy);
+  [[nodiscard]] bool is_idle() const { return callers_.is_idle; }
+
   // `usual` is as for Placement::ask().
   [[nodiscard]] Bid bid(const Fleet& fleet, const SharedNames& usual);
   void follow(const Grant& grant, const Bid& bid, const Fleet& fleet);
@@ -63,7 +68,7 @@ class Job {
   // What the machines that are leaving ask of its attempt, from now on.
   void set_departure(std::optional<Demand> demand) { current_->demands().departure = std::move(demand); }
   // Returns "", or why it cannot be.
-  [[nodiscard]] std::string set_held(bool held);
+  [[nodiscard]] std::string set_held(bool held, bool is_unattended = false);
   [[nodiscard]] bool is_held() const { return record_.held; }
   // Unless it is cancelled. One whose result was being copied needs its program no more.
   [[nodiscard]] bool cannot_end() const { return is_too_old(record_) && !resumes_finishing_; }
@@ -152,6 +157,8 @@ class Job {
   bool awaits_parts();
   void shelter_checkpoint();
   void record_holders(const Names& machines);
+  void watch_callers();
+  [[nodiscard]] Json desk() const;
   // These are in job_sources.cpp. The first gives the job's error, or "".
   [[nodiscard]] std::string loss_of_source() const;
   [[nodiscard]] Whereabouts whereabouts() const;
@@ -244,6 +251,13 @@ class Job {
   std::optional<Leave> reviewed_leave_;
   std::set<std::string> reclaimed_;  // of the crew, by other jobs
   std::set<std::string> left_out_;   // of the crew, by the attempt
+  struct Callers {
+    Instant heard_at = now();  // from its driver
+    Instant called_at = now();
+    Instant woken_at;
+    Instant lent_at = Instant::max();  // when it first gave way since it was idle
+    bool is_idle = false;
+  } callers_;
   bool deleting_ = false;
   bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
   std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint

@@ -22,7 +22,7 @@ bool has_group(const Roster::Entry& machine, const std::string& job) {
 
 // A later cluster could not resume a group, and a trace is of one attempt.
 bool Job::allows_groups() const {
-  return record_.submission.checkpoints && !record_.submission.trace &&
+  return record_.submission.checkpoints && !record_.submission.trace && !record_.submission.driven &&
          !leadership_.machine.config.leaves_checkpoints && record_.ungrouped.empty();
 }
 

@@ -54,11 +54,12 @@ bool Job::may_begin(const Fleet& fleet) {
 Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
   const Submission& submission = record_.submission;
   Bid bid{.job = submission.id,
-          .priority = submission.priority,
+          .priority = is_idle() ? INT32_MIN : submission.priority,
           .stance = Bid::Stance::rests,
           .gives_way = submission.checkpoints,
           .has_run = record_.attempts > 0,
-          .since = record_.attempts > 0 ? waits_since_ : Instant::min()};
+          .since = record_.attempts > 0 ? waits_since_ : Instant::min(),
+          .lent_since = is_idle() ? Instant::max() : callers_.lent_at};
   if (current_) {
     bid.stance = Bid::Stance::runs;
     bid.since = current_->began();
@@ -67,7 +68,8 @@ Bid Job::bid(const Fleet& fleet, const SharedNames& usual) {
     if (const Names all = crew_.exists() && !bid.machines.empty() ? own_machines() : Names(); !all.empty())
       bid.machines = choose_machines(bid.machines, all, all.size());
     bid.gives_way = bid.gives_way && (!current_->signal().finishing || current_->is_in_main());
-    if (bid.gives_way && !current_->signal().finishing && !leave_of_all()) bid_for_growth(bid, fleet, usual);
+    if (bid.gives_way && !current_->signal().finishing && !leave_of_all() && !is_idle())
+      bid_for_growth(bid, fleet, usual);
     return bid;
   }
   review_crew();
@@ -118,6 +120,7 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
                                    : "it has fewer machines than its --machines asks for";
     if (crew_.exists() && crew_follows(grant, why)) return;
     if (yields) note_setback();
+    if (yields && is_idle()) callers_.lent_at = std::min(callers_.lent_at, now());
     if (yields || !current_->demands().short_because.empty()) {
       current_->demands().reallotment =
           demand_for(Leave::yield, yields ? why : current_->demands().short_because);
@@ -142,12 +145,14 @@ void Job::follow(const Grant& grant, const Bid& bid, const Fleet& fleet) {
   waits_since_ = wants_machines() ? std::min(waits_since_, now()) : Instant::max();
 }
 
-std::string Job::set_held(bool held) {
+std::string Job::set_held(bool held, bool is_unattended) {
   const std::string& id = record_.submission.id;
   if (has_ended(record_.state)) return fmt::format("job {} has ended", id);
   if (held && current_ && !record_.submission.checkpoints)
     return fmt::format("job {} runs with --no-checkpoints, so it would lose all its work", id);
-  if (std::exchange(record_.held, held) == held) return "";
+  if (record_.held == held && record_.is_unattended == is_unattended) return "";
+  record_.held = held;
+  record_.is_unattended = is_unattended;
   if (!current_) {
     waiting_.clear();
     waits_for_.clear();

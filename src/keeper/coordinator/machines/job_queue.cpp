@@ -103,6 +103,7 @@ void JobQueue::schedule(const std::string& hold_up) {
     jobs.insert(rank.second == turn_.holder() ? jobs.begin() : jobs.end(), job);
   if (jobs.empty() || (now() < next_look_ && std::ranges::none_of(jobs, &Job::wants_machines))) return;
   next_look_ = now() + tick_period / 2;
+  std::ranges::stable_partition(jobs, std::not_fn(&Job::is_idle));
 
   const Fleet fleet = roster_.fleet();
   Names machines;
@@ -127,9 +128,9 @@ void JobQueue::schedule(const std::string& hold_up) {
     const JobRecord& record = job.record();
     job.follow(grants[index], bids[index], fleet);
     const bool waits = grants[index].action == Grant::Action::wait;
-    if (waits && first_waiting_.empty()) first_waiting_ = record.submission.id;
+    if (waits && first_waiting_.empty() && !job.is_idle()) first_waiting_ = record.submission.id;
     if (!job.is_dormant()) active_[record.sequence] = &job;
-    if (waits ? !grants[index].jobs.empty() : job.attempt() != nullptr)
+    if (!job.is_idle() && (waits ? !grants[index].jobs.empty() : job.attempt() != nullptr))
       rivals.push_back({record.sequence, record.submission.priority, waits, record.checkpoints,
                         time_since(record.watched_since), time_since(record.submitted_at),
                         time_since(record.setback.since), to_duration(record.setback.longest_task_seconds)});

@@ -24,6 +24,7 @@ auto posting(const Json& request, LastingLetters& lasting) {
     if (!is_inherited && !job.ended() &&
         job.mailbox().count(false) < job.record().submission.origins.value("inherited_messages", 0U))
       return std::pair(Json{{"waiting", "the job is being given its earlier messages"}}, false);
+    if (!post.is_emitted) job.note_call();
     using Door = Mailbox::Door;
     const bool admits = job.takes_mail() && (!post.is_emitted || job.has_identity(identity));
     if (admits && post.is_emitted) {

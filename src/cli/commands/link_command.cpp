@@ -1,0 +1,223 @@
+// link: the process through which a driver has its job on a cluster; see launch/driver.hpp.
+#include <poll.h>
+
+#include "cli/commands/job_commands.hpp"
+#include "cli/emitted_files.hpp"
+#include "cli/output.hpp"
+#include "cli/receipts.hpp"
+#include "control/carry.hpp"
+#include "control/process.hpp"
+#include "control/unfinished_files.hpp"
+#include "launch/driver.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+using namespace std::chrono_literals;
+using launch::LinkWord;
+
+// The process that started this one.
+class OwnDriver {
+ public:
+  OwnDriver() {
+    ucred driver{};
+    socklen_t size = sizeof driver;
+    if (::getsockopt(launch::driver_descriptor, SOL_SOCKET, SO_PEERCRED, &driver, &size) != 0)
+      throw std::runtime_error("only a troth::driver starts this command");
+    pid_ = driver.pid;
+    exit_ = keeper::watch_exit(pid_);
+  }
+
+  [[nodiscard]] fs::path program() const {
+    const fs::path running = fmt::format("/proc/{}/exe", pid_);
+    fs::path path = fs::read_symlink(running);
+    if (std::error_code ignored; !fs::equivalent(running, path, ignored))
+      throw std::runtime_error("the program's file has been replaced or removed since it started");
+    return path;
+  }
+
+  // Returns whether it is busy, if it has spoken since the last call.
+  std::optional<bool> listen() {
+    std::optional<bool> is_busy;
+    LinkWord word{};
+    for (ssize_t size = 0;
+         !has_gone_ && (size = ::recv(launch::driver_descriptor, &word, 1, MSG_DONTWAIT)) >= 0;) {
+      has_gone_ = size == 0;
+      is_busy = is_busy.value_or(false) || word == LinkWord::busy;
+    }
+    // Its children may have its socket.
+    pollfd exited{exit_.get(), POLLIN, 0};
+    has_gone_ = has_gone_ || ::poll(&exited, 1, 0) == 1;
+    return is_busy;
+  }
+  [[nodiscard]] bool has_gone() const { return has_gone_; }
+
+  static void tell(LinkWord word, const std::string& text, int descriptor = -1) {
+    std::string packet = (static_cast<char>(word) + text).substr(0, launch::longest_link_packet);
+    iovec bytes{packet.data(), packet.size()};
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof descriptor)> control{};
+    msghdr message{nullptr, 0, &bytes, 1, control.data(), descriptor >= 0 ? control.size() : 0, 0};
+    if (cmsghdr* const passed = CMSG_FIRSTHDR(&message)) {
+      *passed = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
+      std::memcpy(CMSG_DATA(passed), &descriptor, sizeof descriptor);
+    }
+    TEMP_FAILURE_RETRY(::sendmsg(launch::driver_descriptor, &message, MSG_NOSIGNAL));
+  }
+
+ private:
+  pid_t pid_ = 0;
+  keeper::Descriptor exit_;
+  bool has_gone_ = false;
+};
+
+class CarriedLine {
+ public:
+  // Hands its other end to the driver. Throws if the keeper does not take it.
+  CarriedLine(const keeper::Tls& tls, const Json& desk)
+      : desk_(desk),
+        answers_(tls, desk.at("address").get<std::string>(), 2s),
+        frames_(tls, desk.at("address").get<std::string>(), 2s) {
+    Json request{{"token", desk.at("token")}, {"line", security::random_hex(8)}, {"opens", true}};
+    answers_.call("line", request);
+    request["opens"] = false;
+    frames_.call("line", request);
+    std::array<int, 2> ends{};
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+      keeper::throw_errno("cannot make a socket");
+    socket_ = keeper::Descriptor(ends[0]);
+    OwnDriver::tell(LinkWord::line, "", keeper::Descriptor(ends[1]).get());
+    carriers_[0] = std::jthread([this] { keeper::carry(keeper::Way::to_socket, answers_, socket_); });
+    carriers_[1] = std::jthread([this] { keeper::carry(keeper::Way::to_connection, frames_, socket_); });
+  }
+  ~CarriedLine() {
+    ::shutdown(socket_.get(), SHUT_RDWR);
+    answers_.interrupt();
+    frames_.interrupt();
+  }
+  CarriedLine(const CarriedLine&) = delete;
+  CarriedLine& operator=(const CarriedLine&) = delete;
+
+  [[nodiscard]] bool leads_to(const Json& desk) const {
+    return desk == desk_ && answers_.is_open() && frames_.is_open();
+  }
+
+ private:
+  Json desk_;
+  keeper::Connection answers_;
+  keeper::Connection frames_;
+  keeper::Descriptor socket_;
+  std::array<std::jthread, 2> carriers_;
+};
+
+// NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet
+std::string take_variable(const char* name) {
+  const char* const value = std::getenv(name);
+  std::string taken = value != nullptr ? value : "";
+  ::unsetenv(name);
+  return taken;
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
+// The files that the arguments name are the driver's own, and so no inputs.
+Parcel wrap_driver(const OwnDriver& driver, const Names& command, JobCommandOptions& options) {
+  CLI::App app;
+  double hold_after = keeper::Submission().hold_after_seconds;
+  app.add_option("--hold-after", hold_after)->check(CLI::Range(1.0, 1e9));
+  add_submit_options(app, options);
+  try {
+    Names& words = command_line() = CLI::detail::split_up(take_variable("TROTH_SUBMIT"));
+    words.insert(words.end(), {"--", driver.program()});
+    app.parse(Names(words.rbegin(), words.rend()));
+  } catch (const CLI::ParseError& error) {
+    throw std::runtime_error(fmt::format("TROTH_SUBMIT: {}", error.what()));
+  }
+  JobOptions& job = options.submission;
+  if (job.no_checkpoints || job.reads_standard_input || !job.id.empty() || job.command.size() != 1)
+    throw std::runtime_error("TROTH_SUBMIT takes only options, and not --no-checkpoints, --stdin or --id");
+  (void)take_variable("TROTH_CLUSTER");
+  job.has_callers_environment = true;
+  Parcel parcel = wrap(job);
+  parcel.submission.command.insert(parcel.submission.command.end(), command.begin() + 1, command.end());
+  parcel.submission.driven = true;
+  parcel.submission.hold_after_seconds = hold_after;
+  return parcel;
+}
+
+// Returns the ended job.
+Json keep_linked(Client& client, OwnDriver& driver, const Addressee& job, EmittedFiles& emitted) {
+  std::optional<CarriedLine> line;
+  std::string reason;  // for which the driver was last said to wait
+  for (Instant served_at = keeper::now();;) {
+    const std::optional<bool> is_busy = driver.listen();
+    Json request{{"job", job.id}, {"life", job.life}};
+    if (driver.has_gone()) {
+      line.reset();
+      Json summary = client.call("cancel", request);
+      if (keeper::has_ended(summary.at("state"))) return summary;
+      continue;
+    }
+    const bool is_wanted = !line && is_busy.value_or(false);
+    request.update({{"moment", emitted.moment()}, {"at_once", is_wanted}});
+    if (is_busy) request["driver_is_busy"] = *is_busy;
+    Json summary = client.poll("wait", request);
+    if (!summary.contains("again")) {
+      if (keeper::has_ended(summary.at("state"))) return summary;
+      const Json& desk = summary.at("desk");
+      if (line && !line->leads_to(desk)) line.reset();
+      try {
+        if (!line && !desk.is_null()) line.emplace(client.tls(), desk);
+      } catch (const std::runtime_error& error) {
+        summary["again"] = error.what();
+      }
+      emitted.keep_up_with(summary, {});
+    }
+    if (line && !summary.contains("unheard")) served_at = keeper::now();
+    if (is_busy == false) served_at = keeper::now();
+    if (const std::string why = summary.value(
+            "again", summary.value("held", false) ? "it is held" : summary.value("waiting", ""));
+        keeper::now() > served_at + 10s && !why.empty() && std::exchange(reason, why) != why)
+      remark("troth: job {} is waiting: {}\n", job.id, why);
+    if (!line) std::this_thread::sleep_for(60ms);
+  }
+}
+
+// Returns the job's error, or "".
+std::string link(OwnDriver& driver, JobCommandOptions& options, const Names& command) {
+  const std::string out = take_variable("TROTH_OUT");
+  const Parcel parcel = wrap_driver(driver, command, options);
+  Client client = options.where.connect();
+  submit(client, parcel, time_to_accept(options));
+  const Addressee job{parcel.submission.id, summary_of(client, parcel.submission.id).at("life")};
+  EmittedFiles emitted(client, job, out.empty() ? "." : out);
+  const Json summary = keep_linked(client, driver, job, emitted);
+  emitted.keep_up_with(summary, {});
+  if (summary.at("state") != "done")
+    return fmt::format("job {}: {}", job.id, summary.at("error").get<std::string>());
+  for (const std::string error : summary.at("unread_errors").at("first"))
+    remark("troth: no task read this error: {}\n", error);
+  return emitted.problem();
+}
+
+}  // namespace
+
+void add_link_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("link")->group("");
+  const auto options = std::make_shared<JobCommandOptions>();
+  add_address_options(command, options->where);
+  add_program(command, options->submission.command);
+  command.callback([options] {
+    keeper::remove_unfinished_files_on_signals();
+    const Names words = options->submission.command;
+    OwnDriver driver;
+    std::string error;
+    try {
+      error = link(driver, *options, words);
+    } catch (const std::exception& problem) {
+      error = problem.what();
+    }
+    OwnDriver::tell(LinkWord::ended, error);
+  });
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,92 @@
+#include "cli/launch/driven_program.hpp"
+
+#include <poll.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/c_strings.hpp"
+#include "cli/commands/logs.hpp"
+#include "cli/emitted_files.hpp"
+#include "cli/submission.hpp"
+#include "control/job_environment.hpp"
+#include "control/process.hpp"
+
+namespace troth::cli {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// It stays in this process group, so that it has the terminal.
+pid_t start_program(Names command, const keeper::Environment& environment) {
+  Names variables;
+  for (const auto& [name, value] : environment) variables.push_back(fmt::format("{}={}", name, value));
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t ignored;
+  sigemptyset(&ignored);
+  sigaddset(&ignored, SIGPIPE);
+  posix_spawnattr_setsigdefault(&attributes, &ignored);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGDEF);
+  pid_t pid = 0;
+  const int cause = ::posix_spawnp(&pid, command.front().c_str(), nullptr, &attributes,
+                                   pointers_to(command).data(), pointers_to(variables).data());
+  posix_spawnattr_destroy(&attributes);
+  if (cause != 0) throw std::system_error(cause, std::generic_category(), "cannot run " + command.front());
+  return pid;
+}
+
+// A program that has had the signal too gets a moment to act on it.
+int await_program(pid_t pid, const std::function<void()>& check) {
+  const keeper::Descriptor exit = keeper::watch_exit(pid);
+  Instant ends_at = Instant::max();
+  int status = 0;
+  for (pollfd exited{exit.get(), POLLIN, 0}; ::waitpid(pid, &status, WNOHANG) == 0; ::poll(&exited, 1, 200)) {
+    try {
+      check_interrupt();
+      if (check) check();
+    } catch (const std::runtime_error& error) {
+      forget_interrupt();
+      if (ends_at == Instant::max()) remark("troth: {}\n", error.what());
+      ends_at = std::min(ends_at, keeper::now() + 2s);
+    }
+    if (keeper::now() < ends_at) continue;
+    ::kill(pid, SIGTERM);
+    ends_at = Instant::max();
+  }
+  forget_interrupt();
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+}  // namespace
+
+Driven drive_program(const fs::path& dir, Names command, const fs::path& out,
+                     const std::function<void()>& check) {
+  keeper::Environment environment = keeper::own_environment();
+  environment["TROTH_CLUSTER"] = fs::absolute(dir);
+  environment["TROTH_COMMAND"] = fs::read_symlink("/proc/self/exe");
+  if (!out.empty()) environment["TROTH_OUT"] = fs::absolute(out);
+  Client client(dir);
+  std::set<std::string> earlier;
+  for (const Json jobs = status_with_jobs(client, 30s, false).at("jobs"); const Json& job : jobs)
+    earlier.insert(job.at("id"));
+  Driven driven{await_program(start_program(std::move(command), environment), check)};
+  for (Json jobs = status_with_jobs(client, 30s, false).at("jobs"); Json & job : jobs) {
+    if (earlier.contains(job.at("id")) || job.at("state") == "submitting") continue;
+    const Addressee name{job.at("id"), job.at("life")};
+    // Its link may still be at work, but will not outlast the cluster.
+    const bool is_done = job.at("state") == "done";
+    while (!keeper::has_ended(job.at("state")))
+      job = client.call("cancel", {{"job", name.id}, {"life", name.life}});
+    EmittedFiles emitted(client, name, environment.contains("TROTH_OUT") ? environment["TROTH_OUT"] : ".");
+    if (!is_done) emitted.keep_up_with(job, {});
+    if (!emitted.problem().empty()) remark("troth: {}\n", emitted.problem());
+    driven.has_emitted = driven.has_emitted || job.at("emitted_files") != 0;
+    print_logs(client, name.id, stderr);
+  }
+  return driven;
+}
+
+}  // namespace troth::cli

@@ -1,0 +1,42 @@
+// The one process that a driver starts: a node on this host, or `troth link`. See launch/driver.hpp.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace troth::runtime {
+
+class Companion {
+ public:
+  // `command` is the driver's own. Throws troth::error.
+  explicit Companion(std::vector<std::string> command);
+  // It cancels a job that has not ended, and waits for the process.
+  ~Companion();
+  Companion(const Companion&) = delete;
+  Companion& operator=(const Companion&) = delete;
+
+  [[nodiscard]] bool is_on_cluster() const { return words_ >= 0; }
+  // Readable when listen() has news.
+  [[nodiscard]] int descriptor() const { return words_; }
+  // Returns the socket of a new line, which the caller takes, or -1. It waits only for a node whose line
+  // `has_closed`.
+  int listen(bool has_closed);
+  void say_whether_busy(bool is_busy) const;
+  // Once the job has ended: its error, or "" if it is done.
+  [[nodiscard]] const std::optional<std::string>& ending() const { return ending_; }
+
+ private:
+  // Returns how it ended, or "" if that was with 0.
+  std::string reap();
+
+  pid_t pid_ = 0;
+  int words_ = -1;
+  int only_line_ = -1;
+  std::optional<std::string> ending_;
+};
+
+}  // namespace troth::runtime
