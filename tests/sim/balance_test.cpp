@@ -169,7 +169,8 @@ TEST(Balance, EachRoundsReaderGoesToItsInput) {
 
 TEST(Balance, SlowAnswersDoNotMakeAFastNetworkSeemSlow) {
   const Settings busy{.domains = 4, .shape = {1, 2}, .network = {.latency = 10us, .mean_jitter = 300us}};
-  EXPECT_GT((run_seeds(1, busy, repeating::program<false, 256, 1>())[Probe::stolen_tasks]), 128U);
+  EXPECT_GT((run_seeds(1, busy, repeating::program<false, 256, 1>())[Probe::network_bytes]),
+            128 * repeating::block_bytes);
 }
 
 // Every step of a long loop waits for a recursion of a few microseconds.
@@ -226,6 +227,112 @@ TEST(Balance, MoreMachinesDoNotSlowAFlatGraph) {
   EXPECT_LT((ring::slowdown<20'000, 10, 200>()), 1.2);
   EXPECT_LT((ring::slowdown<200, 100, 50'000>()), 1.2);
   EXPECT_LT((ring::slowdown<16, 100, 500'000>()), 1.2);
+}
+
+TEST(Balance, ALoneWorkerLearnsFromAThiefThatItsLoopIsBrief) {
+  const Program program = program_of<ring::root<8, 20'000, 1000>>(8 * 20'000, 8 * 20'000 + 2);
+  const auto seconds_on = [&](std::uint32_t domains) {
+    return seconds_of({.domains = domains, .shape = {1, 1}}, program);
+  };
+  EXPECT_LT(seconds_on(4), 1.2 * seconds_on(1));
+}
+
+TEST(Balance, AStencilThatOneLoopSpawnsIsDealtInNeighbouringRuns) {
+  EXPECT_LT((ring::slowdown<128, 100, 1'000'000>()), 0.2);
+}
+
+// One loop spawns a table whose cells read those above and to the left. They return their values, or set
+// promises.
+namespace wavefront {
+
+std::uint64_t cell(std::uint64_t above, std::uint64_t left) {
+  spend(1ms);
+  return std::max(above, left) + 1;
+}
+void set_cell(std::uint64_t above, std::uint64_t left, promise<std::uint64_t> own) {
+  own.set_value(cell(above, left));
+}
+
+template <std::size_t Side, bool ByPromises>
+future<std::uint64_t> root(const Arguments& /*arguments*/) {
+  std::vector<future<std::uint64_t>> row(Side + 1, ready<std::uint64_t>(0));
+  for (std::size_t at = 0; at < Side * Side; ++at) {
+    future<std::uint64_t>& own = row[1 + at % Side];
+    if (ByPromises) {
+      promise<std::uint64_t> next;
+      const future<std::uint64_t> above = std::exchange(own, next.get_future());
+      spawn<set_cell>(above, row[at % Side], std::move(next));
+    } else {
+      own = spawn<cell>(own, row[at % Side]);
+    }
+  }
+  return row.back();
+}
+template <std::size_t Side, bool ByPromises>
+Program program() {
+  return program_of<root<Side, ByPromises>>(2 * Side - 1, Side * Side + 1);
+}
+
+}  // namespace wavefront
+
+TEST(Balance, AWavefrontsRowsStayWhereTheyBegin) {
+  for (const Program& table : {wavefront::program<128, false>(), wavefront::program<128, true>()})
+    EXPECT_LT(seconds_of(far_apart(8), table), seconds_of(far_apart(1), table) / 5);
+}
+
+// Each passes a word to the next at every step, and has done no work when it first waits.
+namespace conversing {
+
+struct Note {
+  std::uint64_t word = 0;
+  future<Note> next;
+};
+
+task<std::uint64_t> converse(int steps, std::int64_t nanoseconds, future<Note> in, promise<Note> out) {
+  std::uint64_t word = 0;
+  for (int step = 0; step < steps; ++step) {
+    promise<Note> next;
+    out.set_value({word + 1, step + 1 < steps ? next.get_future() : future<Note>()});
+    out = std::move(next);
+    const Note note = co_await in;
+    in = note.next;
+    word = note.word;
+    spend(Duration(nanoseconds));
+  }
+  co_return word;
+}
+template <int Count, int Steps, int Nanoseconds>
+future<std::uint64_t> root(const Arguments& /*arguments*/) {
+  std::vector<promise<Note>> outs(Count);
+  std::vector<future<Note>> ins;
+  for (promise<Note>& out : outs) ins.push_back(out.get_future());
+  std::vector<future<std::uint64_t>> ends(Count);
+  for (int i = 0; i < Count; ++i)
+    ends[i] =
+        spawn<converse>(Steps, std::int64_t{Nanoseconds}, ins[(i + Count - 1) % Count], std::move(outs[i]));
+  return spawn<add_up>(ends);
+}
+template <int Count, int Steps, int Nanoseconds>
+Program program() {
+  return program_of<root<Count, Steps, Nanoseconds>>(Count * Steps, Count + 2);
+}
+
+}  // namespace conversing
+
+TEST(Balance, CoroutinesThatAwaitAtOnceLeaveUnlessTheirStepsAreBrief) {
+  const Program slow = conversing::program<256, 50, 400'000>();
+  EXPECT_LT(seconds_of(far_apart(8), slow), seconds_of(far_apart(1), slow) / 3);
+  const Program brief = conversing::program<48, 2500, 1000>();
+  EXPECT_LT(seconds_of(far_apart(8), brief), 1.2 * seconds_of(far_apart(1), brief));
+}
+
+TEST(Balance, DealtGraphsSurviveFaults) {
+  for (const Program& graph : {wavefront::program<24, false>(), wavefront::program<24, true>(),
+                               conversing::program<48, 8, 200'000>()}) {
+    const Probes probes =
+        run_seeds(1, 10, [&](std::uint64_t seed) { return simulate(roomy_and_hostile(seed), graph); });
+    EXPECT_GT(probes[Probe::restored_tasks], 0U);
+  }
 }
 
 namespace flat {

@@ -195,7 +195,10 @@ struct alignas(64) Cell {
   // A promise that is never named, saved or sent does not touch this second cache line.
   runtime::Origin* origin;
   runtime::SavedAt saved;
-  Cell* next;                // in a list of free or retained cells
+  union {
+    Cell* next;           // in a list of free, retained or restored cells
+    std::uint64_t trail;  // otherwise; see place/trail.hpp
+  };
   runtime::Locator locator;  // a proxy's from its birth, and a home's once it is linked
   runtime::Link link;
 

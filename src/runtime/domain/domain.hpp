@@ -107,6 +107,13 @@ struct KindRecord {
     return (spawns.load(relaxed) ? family_nanoseconds[depth] : nanoseconds).load(relaxed);
   }
 
+  // A coroutine's *step* lasts from one await to the next. Only the first few are counted.
+  void note_steps(std::uint32_t count, std::uint64_t took) {
+    if (steps.load(relaxed) > 1000) return;
+    steps_nanoseconds.fetch_add(took, relaxed);
+    steps.fetch_add(count, relaxed);
+  }
+
   std::atomic<std::uint32_t> nanoseconds{0};
   std::atomic<std::uint32_t> output_bytes{0};
   std::atomic<bool> ships_arguments{false};
@@ -115,15 +122,13 @@ struct KindRecord {
   std::atomic<std::uint64_t> trial_bytes{0};               // the inputs of those that began before then
   std::array<std::atomic<const void*>, 4> trial_inputs{};  // the first of those, which others may share
   std::atomic<std::uint16_t> owed_logs{0};    // so many more are logged, since one has held up a cut
-  std::atomic<std::uint32_t> input_bytes{0};  // of one input; this and the rest are the Placer's
+  std::atomic<std::uint32_t> input_bytes{0};  // of its largest input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};
-  // See task/splitter.hpp. The last two are hashes of addresses.
-  struct LastLoop {
-    std::atomic<std::uint32_t> count{0};
-    std::atomic<std::uint32_t> rounds{0};
-    std::atomic<std::uint64_t> first_result{0};
-    std::atomic<std::uint64_t> largest_input{0};
-  } last_loop;
+  std::atomic<bool> walks{false};          // it spawns, and an input has held futures
+  std::atomic<std::uint32_t> last_row{0};  // this and the next: see place/dealer.hpp
+  std::atomic<Instant> awaited_since{};
+  std::atomic<std::uint32_t> steps{0};
+  std::atomic<std::uint64_t> steps_nanoseconds{0};
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};
 
   // For a kind that starts a parallel loop: what has run since the last start, and what was decided then.

@@ -218,6 +218,9 @@ void Balancer::on_stealing(Message& message) {
     return;
   }
   const auto wish = message.in.get<Wish>();
+  // A lone worker cannot time a function while it spawns a loop of them.
+  if (wish.kind < domain_.kinds.size() && domain_.kinds[wish.kind].nanoseconds.load(relaxed) == 0)
+    domain_.kinds[wish.kind].nanoseconds.store(wish.nanoseconds, relaxed);
   if (message.topic == Topic::steal) return give(message.from, wish, message.in.get<std::uint64_t>());
   const auto thief = std::ranges::find(thieves_, message.from, &Thief::peer);
   if (thief == thieves_.end()) throw Malformed("a domain is hungry that is no thief of this one");

@@ -4,18 +4,13 @@
 
 #include "runtime/domain/names.hpp"
 #include "runtime/place/move_cost.hpp"
+#include "runtime/place/place_rules.hpp"
 
 namespace troth::runtime {
 namespace {
 
 constexpr std::uint16_t most_samples = 500;
-// For a task's own cost to the runtime, and so that no estimate is 0.
-constexpr std::uint64_t overhead_nanoseconds = 100;
-// A message costs about as much as this many bytes.
-constexpr std::size_t message_bytes = 4096;
 constexpr std::uint32_t longest_rank = 62;  // bits
-// Inputs are heavy if moving them takes over one part in this many of the task's work.
-constexpr std::uint64_t heavy_share = 16;
 constexpr int most_declines = 128;
 constexpr std::uint8_t deepest = KindRecord::depths - 1;
 
@@ -42,6 +37,14 @@ void blend(std::atomic<std::uint32_t>& mean, std::uint64_t sample) {
     mean.store(static_cast<std::uint32_t>(after), relaxed);
 }
 
+// The first few. A coroutine has let go of its own.
+std::span<Waiter> inputs_of(Task& task) {
+  return task.waiters().first(
+      task.coroutine != nullptr ? 0 : std::min(task.input_count, PlaceRules::most_compared));
+}
+
+std::uint64_t lot_of(const Cell& cell) { return child_name(hash_of(cell.address), 0) >> 16; }
+
 }  // namespace
 
 void Placer::choose(Task& parent, Task& child, const hints* wishes) {
@@ -60,37 +63,28 @@ void Placer::choose(Task& parent, Task& child, const hints* wishes) {
   if (!gives_ranks()) spec.flags |= TaskSpec::unranked;
 
   if ((spec.flags & TaskSpec::pinned) != 0 || is_for_root_domain(domain_, spec)) return;
+  // It is brief, and someone waits for it.
+  if (wishes != nullptr && wishes->manner == detail::Manner::prompt) return;
   const DomainIndex start = (spec.flags & TaskSpec::routed) != 0
                                 ? taker_of(spec.team, spec.place, child.start_domain, true)
-                                : start_of_unplaced(child, family);
+                                : start_of_unplaced(parent, child, family);
   if (start != child.start_domain) child.node = any_node;  // its number was one of the other domain's
   child.start_domain = static_cast<std::uint16_t>(start);
 }
 
-[[gnu::always_inline]] inline DomainIndex Placer::start_of_unplaced(Task& child, std::uint64_t family) {
-  PeerLoads& loads = domain_.peer_loads;
+[[gnu::always_inline]] inline DomainIndex Placer::start_of_unplaced(Task& parent, Task& child,
+                                                                    std::uint64_t family) {
   const TaskSpec& spec = child.spec;
-  const KindRecord& kind = domain_.kinds[spec.kind];
-  const bool spawns = kind.spawns.load(relaxed);
-  const bool is_slight = family < KindRecord::slight_nanoseconds;
-  const bool may_split =
-      !is_slight && spec.team.is_whole() && (spec.flags & (TaskSpec::unsure | TaskSpec::group)) == 0;
-  const std::optional<Splitter::Turn> turn = may_split ? splitter_.turn_of(child) : std::nullopt;
-
-  // Work that follows light inputs drifts onto a few machines.
-  const bool follows =
-      turn ? heavy_share * loads.nanoseconds_to_move(std::uint64_t{kind.input_bytes.load(relaxed)} *
-                                                     child.input_count) >
-                 family
-           : !spawns || is_slight;
-  if (follows && std::ranges::any_of(child.waiters(), [](const Waiter& input) { return input.cell->away; })) {
-    if (const DomainIndex there = nearest_inputs(child); there != domain_.index) return there;
-  }
-  if (turn) return pays_to_split(child, family, *turn) ? turn->taker : domain_.index;
-  const bool spreads = spawns && family >= loads.grain_nanoseconds.load(relaxed) &&
-                       std::exchange(segment_.kept_large, true) && 4 * input_nanoseconds(child, 0) < family &&
-                       PeerLoads::spend(loads.moves);
-  return spreads ? scatter(spec) : domain_.index;
+  const bool reads_afar =
+      std::ranges::any_of(child.waiters(), [](const Waiter& input) { return input.cell->away; });
+  if (family < KindRecord::slight_nanoseconds && !reads_afar && !dealer_.is_open() &&
+      !task_kinds()[spec.kind].coroutine)
+    return domain_.index;
+  std::optional<DomainIndex> start = dealer_.place(child, family);
+  if (!start && reads_afar) start = gather(parent, child);
+  if (!start) start = scatter(parent, child, family);
+  const bool may_go = start && start != domain_.index && domain_.logical_machines.contains(spec.team, *start);
+  return may_go ? *start : domain_.index;
 }
 
 // Gives the child its depth, and returns the work of its family, which it adds to the parent's.
@@ -107,7 +101,7 @@ void Placer::choose(Task& parent, Task& child, const hints* wishes) {
   // A family that is new here stays, but a few of them make their parent's large.
   const std::uint64_t family = learnt != 0 ? learnt : domain_.peer_loads.grain_nanoseconds.load(relaxed) / 4;
   (parent.coroutine != nullptr ? parent.coroutine->spawned_nanoseconds : segment_.spawned_nanoseconds) +=
-      overhead_nanoseconds + (child.depth == deepest ? own : family);
+      PlaceRules::overhead_nanoseconds + (child.depth == deepest ? own : family);
   return family;
 }
 
@@ -165,81 +159,57 @@ DomainIndex Placer::taker_of(Team team, troth::place where, DomainIndex named, b
   return named;
 }
 
-bool Placer::pays_to_split(Task& child, std::uint64_t family, const Splitter::Turn& turn) const {
-  const PeerLoads& loads = domain_.peer_loads;
-  if (loads.standing(turn.taker).short_of_memory != 0 || loads.share(turn.taker).is_dropped()) return false;
-  // An earlier round has paid.
-  const auto lies_there = [&](const Waiter& input) {
-    return !input.cell->is_set() && (input.cell->address.home & 0xffff) == turn.taker;
-  };
-  if (turn.rounds > 1 && std::ranges::any_of(child.waiters(), lies_there)) return true;
-  // Those that share an input all wait for the whole of it, while this machine might have run them.
-  const std::uint64_t wait = loads.nanoseconds_to_move(child.input_bytes()) / turn.rounds;
-  if (2 * wait > family * turn.tasks / domain_.scheduler.workers()) return false;
+// For a child with an input that came in a value or a task, and has no copy here.
+std::optional<DomainIndex> Placer::gather(Task& parent, Task& child) const {
   const KindRecord& kind = domain_.kinds[child.spec.kind];
-  const std::uint64_t transfer = input_nanoseconds(child, kind.input_bytes.load(relaxed)) +
-                                 loads.nanoseconds_to_move(kind.output_bytes.load(relaxed));
-  return Duration(family) >= work_worth_moving(child, Duration(transfer / turn.rounds));
+  const auto absent = std::ranges::find_if(child.waiters(), [&](const Waiter& input) {
+    return input.cell->away && !input.cell->is_set() && !input.cell->wanted.load(relaxed);
+  });
+  if (absent == child.waiters().end() || (child.spec.flags & TaskSpec::unsure) != 0) return std::nullopt;
+  const Cell& cell = *absent->cell;
+  const DomainIndex home = cell.locator.domain;
+  // A walk down a structure of futures goes where the structure does. But one that a thief has taken from
+  // there stays, and so moves what it makes anew.
+  if (kind.walks.load(relaxed) && child.input_count == 1 && parent.spec.kind == child.spec.kind) {
+    const auto lies_there = [&](const Waiter& input) {
+      return input.cell->away && input.cell->locator.domain == home;
+    };
+    return std::ranges::any_of(inputs_of(parent), lies_there) ? domain_.index : home;
+  }
+  const std::uint32_t bytes = kind.input_bytes.load(relaxed);
+  if (bytes < PlaceRules::heavy_bytes || cell.address.creator == domain_.space) return std::nullopt;
+  // By lot, so that a machine fetches a copy once it has sent away enough work to pay for one.
+  const std::uint64_t price = PlaceRules::work_for_copy * domain_.peer_loads.nanoseconds_to_move(bytes);
+  if (child.spec.name % (price + 1) < kind.nanoseconds.load(relaxed)) return std::nullopt;
+  return cell.address.home != cell.address.creator ? home : draw(child.spec, lot_of(cell));
 }
 
-std::uint64_t Placer::input_nanoseconds(Task& child, std::uint32_t unknown_bytes) const {
-  return domain_.peer_loads.nanoseconds_to_move(bytes_to_move(domain_, child, [&](const Cell& cell) {
-    const Expected& expected = expected_[cell.address.slot % expected_.size()];
-    return expected.result == cell.address ? expected.bytes : unknown_bytes;
-  }));
+std::optional<DomainIndex> Placer::scatter(Task& parent, Task& child, std::uint64_t family) {
+  PeerLoads& loads = domain_.peer_loads;
+  if (!domain_.kinds[child.spec.kind].spawns.load(relaxed) ||
+      family < loads.grain_nanoseconds.load(relaxed) || !std::exchange(segment_.kept_large, true))
+    return std::nullopt;
+  const std::uint64_t bytes = bytes_to_move(
+      domain_, child, [&](const Cell& cell) { return dealer_.bytes_of(cell, Trail::of(domain_, cell)); });
+  if (PlaceRules::work_for_transfer * loads.nanoseconds_to_move(bytes) >= family ||
+      !PeerLoads::spend(loads.moves))
+    return std::nullopt;
+  // Families that begin with the same input probably read the same values. One that the parent read too is
+  // taken for a constant.
+  const std::span<Waiter> inputs = inputs_of(child);
+  const auto first = std::ranges::find_if(inputs, [&](const Waiter& input) {
+    return std::ranges::count(inputs_of(parent), input.cell, &Waiter::cell) == 0;
+  });
+  if (first == inputs.end()) return draw(child.spec, child.spec.name);
+  const std::uint64_t lot = lot_of(*first->cell);
+  auto& [drawn, families] = draws_[lot % draws_.size()];
+  families = std::exchange(drawn, lot + parent.spec.name) == lot + parent.spec.name ? families + 1 : 1;
+  return draw(child.spec, families <= PlaceRules::families_a_draw ? lot : child.spec.name);
 }
 
-DomainIndex Placer::scatter(const TaskSpec& child) const {
-  const DomainIndex drawn = home_of(child.team, on_node(child.name));
+DomainIndex Placer::draw(const TaskSpec& child, std::uint64_t lot) const {
+  const DomainIndex drawn = home_of(child.team, on_node(lot));
   return domain_.peer_loads.standing(drawn).short_of_memory != 0 ? domain_.index : drawn;
-}
-
-// Only promises made here count as lying elsewhere. One that came in a message may have readers everywhere.
-DomainIndex Placer::nearest_inputs(Task& child) {
-  const auto mark_of = [&](const Cell& cell) {
-    return hash_of(cell.address) + child_name(segments_, child.spec.kind);
-  };
-  const auto slot_of = [&](const Cell& cell) -> std::uint64_t& {
-    return followed_[cell.address.slot % followed_.size()];
-  };
-  const auto lies_away = [&](const Cell& cell) {
-    return cell.away && cell.address.creator == domain_.space && !cell.is_set() &&
-           !cell.wanted.load(relaxed) && slot_of(cell) != mark_of(cell);
-  };
-
-  // Boyer and Moore's vote finds the only machine that could have a majority. Their sizes are not known here.
-  Space leader = domain_.space;
-  std::uint32_t lead = 0;
-  for (const Waiter& input : child.waiters()) {
-    if (!lies_away(*input.cell)) continue;
-    if (lead == 0) leader = input.cell->address.home;
-    input.cell->address.home == leader ? ++lead : --lead;
-  }
-  if (leader == domain_.space) return domain_.index;
-
-  const std::uint32_t learnt = domain_.kinds[child.spec.kind].input_bytes.load(relaxed);
-  const std::int64_t usual = learnt != 0 ? learnt : 2 * static_cast<std::int64_t>(message_bytes);
-  const auto bytes_of = [&](const Cell& cell) -> std::int64_t {
-    const std::uint32_t known = cell.value_bytes.load(relaxed);
-    return known != 0 ? known : usual;
-  };
-  std::int64_t saved = -static_cast<std::int64_t>(child.arguments->total_bytes + message_bytes);
-  for (const Handle& handle : child.arguments->handles()) {
-    if (handle.cell == nullptr || handle.role == Role::future || handle.role == Role::scope) continue;
-    const Cell& cell = *handle.cell;
-    const bool here = !cell.away || (handle.role == Role::input && !lies_away(cell));
-    if (cell.address.home == leader) {
-      saved += here ? 0 : bytes_of(cell);
-    } else if (here) {
-      saved -= bytes_of(cell);
-    }
-  }
-  const DomainIndex there = leader & 0xffff;
-  if (saved <= 0 || !domain_.logical_machines.contains(child.spec.team, there)) return domain_.index;
-  for (const Waiter& input : child.waiters()) {
-    if (input.cell->address.home == leader) slot_of(*input.cell) = mark_of(*input.cell);
-  }
-  return there;
 }
 
 void Placer::sample(Task& task) {
@@ -257,13 +227,15 @@ void Placer::sample(Task& task) {
   if (sampling.samples < most_samples) ++sampling.samples;
   sampling.skips = static_cast<std::uint16_t>(sampling.samples * sampling.samples / 512);
   blend(kind.family_nanoseconds[task.spec.depth],
-        spawned + kind.nanoseconds.load(relaxed) + overhead_nanoseconds);
+        spawned + kind.nanoseconds.load(relaxed) + PlaceRules::overhead_nanoseconds);
   if (task.input_count == 0 || task.arguments == nullptr) return;
-  std::uint64_t bytes = task.input_bytes() - task.arguments->total_bytes;
-  // Its children will probably read the futures in those.
-  for (const Parcel* const input : task.inputs())
-    bytes += spawned != 0 ? input->handle_count * message_bytes / 4 : 0;
-  blend(kind.input_bytes, 1 + bytes / task.input_count);
+  std::uint64_t bytes = 1;
+  for (const Parcel* const input : task.inputs()) {
+    bytes = std::max<std::uint64_t>(bytes, input->total_bytes);
+    if (spawned != 0 && input->handle_count != 0 && !kind.walks.load(relaxed))
+      kind.walks.store(true, relaxed);
+  }
+  blend(kind.input_bytes, bytes);
 }
 
 }  // namespace troth::runtime

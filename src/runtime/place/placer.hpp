@@ -3,19 +3,21 @@
 // A task's *family* is the task and all that descend from it. Its work is learnt, for each kind of task at
 // each depth of spawning, as the task's own time plus what is expected of its children's families. Then:
 //
-// 1. A family that is worth several trips goes to a machine drawn from its name, and smaller families stay
-//    with their parent. So most values are read where they were made. A parent keeps its first large child.
-// 2. A task whose input bytes mostly lie on one other machine goes there.
-// 3. Families run, and their values travel, in the order of a sequential program.
-// 4. A place that a slow machine declines is taken by another.
-// 5. A loop of spawns that comes again is divided among the machines; see splitter.hpp.
+// 1. Deal: a task follows a chain of its siblings, or begins one; see dealer.hpp.
+// 2. Gather: a task goes to a structure that it walks, or to where the readers of a heavy value meet.
+// 3. Scatter: a family that is worth several trips goes to a machine drawn by its first input, and smaller
+// ones
+//    stay with their parent. So most values are read where they were made. A parent keeps its first large
+//    child.
+// 4. Families run, and their values travel, in the order of a sequential program.
+// 5. A place that a slow machine declines is taken by another.
 //
 // A task's machine is chosen before its result exists, so that has its home where the task runs. Nothing here
 // can change a result, and races between workers only lose a sample.
 #pragma once
 
+#include "runtime/place/dealer.hpp"
 #include "runtime/place/route.hpp"
-#include "runtime/place/splitter.hpp"
 
 namespace troth::runtime {
 
@@ -27,10 +29,7 @@ class Placer {
     return active_ && !domain_.peer_loads.has_priorities.load(std::memory_order_relaxed);
   }
   void begin_segment() { segment_ = {}; }
-  void end_segment() {
-    ++segments_;
-    splitter_.end_segment();
-  }
+  void end_segment() { dealer_.end_segment(); }
   // Gives the child its machine and its rank. Requires: it has no result yet. It `is_usual` unless its hints
   // make it droppable or give it a manner.
   template <bool is_usual>
@@ -43,13 +42,7 @@ class Placer {
     }
   }
   // The child that was last placed has been given this result.
-  void note_result(const Task& child, const Cell& result) {
-    if (!active_) return;
-    splitter_.note_result(result);
-    const std::uint32_t bytes = domain_.kinds[child.spec.kind].output_bytes.load(std::memory_order_relaxed);
-    if (bytes != 0 && !result.away)
-      expected_[result.address.slot % expected_.size()] = {result.address, bytes};
-  }
+  void note_result(Task& child, Cell& result) { dealer_.note_result(child, result); }
   // The domain of a promise that has a place.
   [[nodiscard]] DomainIndex home_of(Team team, troth::place where) const {
     return taker_of(team, where, domain_.locate(team, where).domain, false);
@@ -68,11 +61,6 @@ class Placer {
     bool kept_large = false;
   };
 
-  struct Expected {
-    Address result;
-    std::uint32_t bytes = 0;
-  };
-
   struct Sampling {
     std::uint16_t samples = 0;
     std::uint16_t skips = 0;  // before the next
@@ -85,22 +73,18 @@ class Placer {
   void sample(Task& task);
   void rank(const TaskSpec& parent, TaskSpec& child, bool slight, std::uint32_t& ranked);
   [[nodiscard]] DomainIndex taker_of(Team team, troth::place where, DomainIndex named, bool is_task) const;
-  DomainIndex start_of_unplaced(Task& child, std::uint64_t family);
-  [[nodiscard]] bool pays_to_split(Task& child, std::uint64_t family, const Splitter::Turn& turn) const;
-  [[nodiscard]] std::uint64_t input_nanoseconds(Task& child, std::uint32_t unknown_bytes) const;
-  DomainIndex scatter(const TaskSpec& child) const;
-  DomainIndex nearest_inputs(Task& child);
+  DomainIndex start_of_unplaced(Task& parent, Task& child, std::uint64_t family);
+  [[nodiscard]] std::optional<DomainIndex> gather(Task& parent, Task& child) const;
+  std::optional<DomainIndex> scatter(Task& parent, Task& child, std::uint64_t family);
+  [[nodiscard]] DomainIndex draw(const TaskSpec& child, std::uint64_t lot) const;
 
   Domain& domain_;
   const bool active_;
   Segment segment_;
-  std::uint64_t segments_ = 0;  // that have ended
-  Splitter splitter_{domain_};
+  Dealer dealer_{domain_};
   std::array<Sampling, 1024> samplings_{};  // by a hash of kind and depth
-  std::array<Expected, 64> expected_{};     // large results of recent spawns
-  // Hashes of the inputs that tasks have lately been sent after, with their kinds and segments. Siblings of
-  // the same kind stay, or all would crowd there.
-  std::array<std::uint64_t, 64> followed_{};
+  std::array<std::pair<std::uint64_t, std::uint32_t>, 16>
+      draws_{};  // recent lots, and the siblings that have had each
 };
 
 }  // namespace troth::runtime

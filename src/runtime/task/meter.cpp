@@ -65,6 +65,7 @@ void Meter::stop_clock() {
     thread_.long_tasks.add(1);
     thread_.long_task_nanoseconds.add(static_cast<std::int64_t>(took));
   }
+  if (awaits_ != 0) kind_->note_steps(std::exchange(awaits_, 0), took);
   // All workers read the record, so it is written only now and then. One slow sample may be a lost core.
   const bool turned_long = usual_ < short_nanoseconds && took >= short_nanoseconds;
   if (usual_ == 0 || turned_long || ++samples_ % (usual_ < short_nanoseconds ? 32 : 8) == 0) {

@@ -36,6 +36,7 @@ class Meter {
   void note_awaited(Parcel& value) {
     if (!timed_) return;
     note_read(value);
+    ++awaits_;
     // A segment that began by resuming had waited for this. Whatever it awaits later was already set.
     if (!causes_) causes_ = {0, value.maker};
   }
@@ -74,6 +75,7 @@ class Meter {
   std::uint32_t usual_ = 0;  // the kind's mean duration, or 0 if unknown
   std::uint32_t untimed_ = 0;
   std::uint32_t samples_ = 0;
+  std::uint32_t awaits_ = 0;  // that have ended since the clock was started
   bool timed_ = false;
   std::uint16_t kind_number_ = 0;
   std::uint64_t name_ = 0;
