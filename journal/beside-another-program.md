@@ -9,7 +9,8 @@ A spinner yielded every 30 µs. Each yield could hand the loop a time slice of 3
 | Sleep after any long yield | Not built. A program at `nice 19` gets a slice from a yield and from nothing else, so beside it spinning on is best. |
 | Count long gaps in the spin | Not built. A gap usually ends with a task, so the spin has no next turn in which to see it. Handling a large value looks the same. |
 | Read the thread's wait for a core in `/proc` | Not built. It is exact, but needs a descriptor for each worker. |
-| **After a long yield, do without for 32 times as long. Sleep at once while `getrusage` shows that the thread was preempted, never slept, and had under two thirds of 16 ms.** | 0.39 to 0.51 s in five runs, against 0.40 to 0.54 for workers that always sleep |
+| After a long yield, do without for 32 times as long | **Failed.** The kernel may put the workers of two stand-ins on one core. Once one stopped yielding, the other's yields were long, so it stopped too, and each step cost a time slice. A stencil of 0.35 s took 4.9 s in some runs. |
+| **Sleep at once while `getrusage` shows that the thread was preempted, never slept, and had under two thirds of 16 ms.** | 0.39 to 0.51 s in five runs, against 0.40 to 0.54 for workers that always sleep |
 
 The first version slept for 250 ms each time. `perf record -e sched:sched_switch` then showed workers sleeping at every step of a stencil, long after its start.
 Their rival had been the node's own thread that prepares fresh pages, for 60 ms. So the rest begins at 32 ms, and grows fourfold to 500 ms for as long as the rival is still there.

@@ -1,8 +1,6 @@
-// How a spinning worker shares its core with other programs; see journal/beside-another-program.md.
-//
-// A yield lets in a thread that the kernel woke on this core, but may hand a whole time slice to a program
-// that only computes. And a spinner uses up its share of such a core, where a sleeper would get it back at
-// once.
+// Tells a worker when not to spin, since another program wants its core. Each yield of a spinner may then
+// cost it a whole time slice, where a sleeper gets the core back at once; see
+// journal/beside-another-program.md.
 #pragma once
 
 #include <sys/resource.h>
@@ -33,11 +31,6 @@ class Courtesy {
     }
   };
 
-  [[nodiscard]] bool may_yield(Instant now) const { return now >= yields_again_; }
-  void note_yield(Instant began, Instant ended) {
-    if (ended - began > long_yield) yields_again_ = ended + yield_share * std::min(ended - began, period);
-  }
-
   // False for a while after the thread wanted its core throughout a period, and had under two thirds of it.
   bool may_spin(Instant now, Usage (&usage)() = Usage::of_thread) {
     if (now < spins_again_) return false;
@@ -53,12 +46,9 @@ class Courtesy {
   }
 
  private:
-  static constexpr Duration long_yield = std::chrono::microseconds(500);
-  static constexpr int yield_share = 32;  // long ones take one part in this many of the time
   static constexpr Duration period = std::chrono::milliseconds(16);
   static constexpr Duration longest_rest = std::chrono::milliseconds(500);
 
-  Instant yields_again_;
   Instant spins_again_;
   Instant sampled_at_;
   Usage used_;

@@ -98,11 +98,7 @@ void Threads::relax(Instant since, Instant /*until*/) {
 
 // It may give a whole time slice to another program. With no network, only a worker is worth that.
 void Threads::yield() {
-  const Instant began = domain_.clock.now();
-  const bool worker_waits = wakeups_.parked() > domain_.scheduler.sleepers();
-  if (!worker_waits && (domain_.alone() || !courtesy.may_yield(began))) return;
-  std::this_thread::yield();
-  courtesy.note_yield(began, domain_.clock.now());
+  if (!domain_.alone() || wakeups_.parked() > domain_.scheduler.sleepers()) std::this_thread::yield();
 }
 
 bool Threads::may_spin() { return courtesy.may_spin(domain_.clock.now()); }

@@ -49,15 +49,5 @@ TEST(Courtesy, ABriefRivalCostsABriefRest) {
   EXPECT_GT(spinner.live(1s, 100), 950);
 }
 
-TEST(Courtesy, OnlyALongYieldPutsOffTheNext) {
-  Courtesy courtesy;
-  const Instant now{1h};
-  courtesy.note_yield(now, now + 40us);
-  EXPECT_TRUE(courtesy.may_yield(now + 50us));
-  courtesy.note_yield(now, now + 3ms);
-  EXPECT_FALSE(courtesy.may_yield(now + 50ms));
-  EXPECT_TRUE(courtesy.may_yield(now + 1s));
-}
-
 }  // namespace
 }  // namespace troth::runtime
