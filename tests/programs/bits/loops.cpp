@@ -91,6 +91,11 @@ double long_sum(std::int64_t i, const Numbers& v) {
   const double x = (static_cast<double>(i) + 0.5) * v[0];
   return (v[i] + v[i + 1] + v[1] + x + v[2]) / (v[3] + v[i + 2] + x + v[4]) - 1;
 }
+double repeating_sum(std::int64_t i, const Numbers& v) { return long_sum(i % count, v); }
+// A few of its terms raise a flag.
+double flagged_sum(std::int64_t i, const Numbers& v) {
+  return repeating_sum(i, v) + (i % 1001 == 0 ? 1e-300 : 1) * v[0] * 1e-20;
+}
 Complex signed_reading(std::int64_t i, const Numbers& v) { return {i % 3 == 0 ? -v[i] : v[i], v[i + 1]}; }
 double two_readings(std::int64_t i, const Numbers& v) { return v[i] + v[i + 1] * v[i + 2]; }
 template <class Finder>
@@ -125,12 +130,12 @@ std::string append_bits(const std::string& line, const T& result) {
 }
 
 // Each run waits for the last, whose time it merges by.
-template <const auto& Loop, class... Arguments>
+template <const auto& Loop, std::int64_t Count = count, class... Arguments>
 future<std::string> run_from(std::size_t turn, const std::string& line, const Arguments&... arguments) {
   if (turn == grains.size()) return troth::ready(line + '\n');
-  const auto result = Loop({0, count, grains.at(turn)}, arguments...);
+  const auto result = Loop({0, Count, grains.at(turn)}, arguments...);
   const auto longer = troth::spawn<append_bits<typename decltype(result)::value_type>>(line, result);
-  return troth::spawn<run_from<Loop, Arguments...>>(turn + 1, longer, arguments...);
+  return troth::spawn<run_from<Loop, Count, Arguments...>>(turn + 1, longer, arguments...);
 }
 
 template <class Finder>
@@ -170,6 +175,8 @@ future<std::string> root(const std::vector<std::string>& /*arguments*/) {
     const Numbers gappy = readings(seed, true);
     lines.insert(lines.end(),
                  {run_from<troth::parallel_reduce<long_sum, add<double>>>(0, "sum", whole),
+                  run_from<troth::parallel_reduce<repeating_sum, add<double>>, 70'001>(0, "blocks", whole),
+                  run_from<troth::parallel_reduce<flagged_sum, add<double>>, 70'001>(0, "flagged", whole),
                   run_from<troth::parallel_for<long_sum>>(0, "each", whole),
                   run_from<troth::parallel_reduce<signed_reading, add<Complex>>>(0, "sum_of_nans", gappy),
                   run_from<troth::parallel_for<two_readings>>(0, "each_nan", gappy)});

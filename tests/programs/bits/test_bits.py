@@ -33,7 +33,7 @@ class SameBitsTest(unittest.TestCase):
         with ThreadPoolExecutor(3) as pool:
             for build, output in zip(builds, pool.map(lambda build: output_of("loops.cpp", *build), builds)):
                 with self.subTest(build):
-                    self.assert_each_line_agrees(output, 25)
+                    self.assert_each_line_agrees(output, 33)
 
     def test_no_reader_can_tell_whether_its_copy_is_shared(self) -> None:
         self.assert_each_line_agrees(output_of("sharing.cpp", CLANG, "-O2"), 6)
