@@ -180,15 +180,17 @@ Range Heap::grow(std::size_t bytes, std::size_t count) {
 Range Heap::occupy(Range taken, std::unique_lock<SpinLock>& hold) {
   // The store has written a tag behind it.
   if (!taken.empty() && returned_.bytes() != 0) returned_.reuse({taken.data(), taken.size() + granule});
-  if (resident_bytes() > futile_below_) return_pages_over_limit(hold);
+  if (resident_bytes() > futile_below_)
+    return_pages_over(resident_limit_.load(std::memory_order_relaxed), hold);
   return taken;
 }
 
-void Heap::return_free_pages() {
-  if (resident_bytes() <= resident_limit_.load(std::memory_order_relaxed)) return;
+void Heap::return_free_pages(std::size_t most_bytes) {
+  const std::size_t limit = std::min(most_bytes, resident_limit_.load(std::memory_order_relaxed));
+  if (resident_bytes() <= limit) return;
   dissolve_batches();
   std::unique_lock hold(main_lock_);
-  return_pages_over_limit(hold);
+  return_pages_over(limit, hold);
 }
 
 void Heap::await_holes(std::unique_lock<SpinLock>& hold) const {
@@ -201,8 +203,7 @@ void Heap::await_holes(std::unique_lock<SpinLock>& hold) const {
 
 // Each range costs a system call that interrupts every core. Small ones come by the thousand, so they leave
 // the store meanwhile, and main_lock_ is let go.
-void Heap::return_pages_over_limit(std::unique_lock<SpinLock>& hold) {
-  const std::size_t limit = resident_limit_.load(std::memory_order_relaxed);
+void Heap::return_pages_over(std::size_t limit, std::unique_lock<SpinLock>& hold) {
   // Another thread's pages count as gone already, so each that lost its core would let a step more be
   // resident.
   if (resident_bytes() > limit) await_holes(hold);

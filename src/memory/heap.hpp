@@ -56,8 +56,9 @@ class Heap {
   // Of that, what it has not given back.
   [[nodiscard]] std::size_t resident_bytes() const { return peak_bytes() - returned_.bytes(); }
   void set_resident_limit(std::size_t bytes) { resident_limit_.store(bytes, std::memory_order_relaxed); }
-  // Gives free pages back while it is over that limit. An allocation that takes it over does so too.
-  void return_free_pages();
+  // Gives free pages back while it is over that limit, or over `most_bytes`. An allocation that takes it over
+  // the limit does so too.
+  void return_free_pages(std::size_t most_bytes = SIZE_MAX);
 
  private:
   friend class HeapCache;
@@ -110,7 +111,7 @@ class Heap {
   Range take_main(std::size_t bytes, std::size_t count);
   Range grow(std::size_t bytes, std::size_t count);
   Range occupy(Range taken, std::unique_lock<SpinLock>& hold);
-  void return_pages_over_limit(std::unique_lock<SpinLock>& hold);
+  void return_pages_over(std::size_t limit, std::unique_lock<SpinLock>& hold);
   void await_holes(std::unique_lock<SpinLock>& hold) const;
   bool dissolve_batches();
   void store(std::span<Range> ranges, bool small);

@@ -1,4 +1,5 @@
 // Jobs that move far more through a domain than its budget holds.
+#include "runtime/task/worker.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim {
@@ -230,6 +231,27 @@ std::uint64_t assign_braces(const Arguments& /*unused*/) {
 
 TEST(Memory, AssigningBracesInATemplateFreesWhatWasHeld) {
   run_seeds(1, {.domains = 1}, program_of<assign_braces<1 << 20>>(0, 1));
+}
+
+Word resident_after(Word seconds, Word /*count*/) {
+  spend(seconds * 1s);
+  return runtime::Worker::current()->domain().heap.resident_bytes() >> 20;
+}
+
+Word count_blocks(const std::vector<Block>& all) { return all.size(); }
+
+task<Word> free_a_stage(Arguments /*unused*/) {
+  std::vector<future<Block>> all;
+  for (Word i = 0; i < 256; ++i) all.push_back(spawn<produce>(i));
+  const future<Word> count = spawn<count_blocks>(std::move(all));
+  expect(co_await spawn<resident_after>(2, count) >= 128,
+         "pages went back before a next stage could use them");
+  expect(co_await spawn<resident_after>(3, count) < 40, "freed values stayed resident");
+  co_return co_await count;
+}
+
+TEST(Memory, WhatAStageHasFreedGoesBackToTheSystem) {
+  run_seeds(1, {.domains = 1, .monitored = false}, program_of<free_a_stage>(256, 260));
 }
 
 }  // namespace

@@ -72,6 +72,7 @@ class Argument {
   Argument(const future<T>& input) : input_(&input), passing_(Passing::future) {}
   Argument(future<T>&& input) : input_(&input), movable_input_(&input), passing_(Passing::future) {}
   Argument(const Futures& inputs) : inputs_(&inputs), passing_(Passing::each_future) {}
+  Argument(Futures&& inputs) : inputs_(&inputs), movable_inputs_(&inputs), passing_(Passing::each_future) {}
   template <class Other>
     requires converts<Other>
   Argument(Other&& other) : converted_(std::in_place, detail::convert<T>(std::forward<Other>(other))) {}
@@ -94,6 +95,9 @@ class Argument {
   // Call once it has been written.
   void let_go() const {
     if (movable_ != nullptr) detail::let_go(*movable_);
+    if constexpr (is_a<T, std::vector>) {
+      if (movable_inputs_ != nullptr) movable_inputs_->clear();
+    }
   }
 
  private:
@@ -111,6 +115,7 @@ class Argument {
   const future<T>* input_ = nullptr;
   future<T>* movable_input_ = nullptr;
   const Futures* inputs_ = nullptr;
+  Futures* movable_inputs_ = nullptr;
   Passing passing_ = Passing::value;
   std::optional<T> converted_;
 };

@@ -9,8 +9,24 @@ constexpr std::size_t small_overdraft_bytes = std::size_t{16} << 20;
 constexpr std::chrono::milliseconds reclaim_interval{20};
 // Reclaiming may take one part in this many of the time.
 constexpr int reclaim_share = 20;
+// Free pages are kept for the next stage this long, and some for good.
+constexpr std::chrono::seconds longest_unused{4};
+constexpr std::size_t least_spare_bytes = std::size_t{32} << 20;
+constexpr std::size_t return_step_bytes = std::size_t{64} << 20;
 
 }  // namespace
+
+// The program's own allocations, and other jobs, may need what an earlier stage has freed.
+void BudgetWatch::return_unused_pages(Instant now) {
+  memory::Heap& heap = domain_.heap;
+  const std::size_t resident = heap.resident_bytes();
+  const std::size_t kept = heap.used_bytes() / 2 * 3 + least_spare_bytes;
+  unused_since_ = resident > kept ? std::min(unused_since_, now) : Instant::max();
+  if (resident <= kept || now - unused_since_ < longest_unused || now < next_reclaim_) return;
+  heap.return_free_pages(std::max(kept, resident - std::min(resident, return_step_bytes)));
+  if (heap.resident_bytes() >= resident) unused_since_ = now;
+  next_reclaim_ = now + reclaim_share * (domain_.clock.now() - now);
+}
 
 void BudgetWatch::tend(Instant now) {
   Budget& budget = domain_.budget;
@@ -26,6 +42,7 @@ void BudgetWatch::tend(Instant now) {
     budget.reclaim();
     next_reclaim_ = now + std::max<Duration>(reclaim_interval, reclaim_share * (domain_.clock.now() - now));
   }
+  return_unused_pages(now);
   // First, since the memory is freed before this falls.
   const bool is_kept = domain_.cut.keeps_memory.load();
   const std::size_t used = budget.used();
