@@ -2,11 +2,13 @@
 
 #include "base/limits.hpp"
 #include "control/loop.hpp"
+#include "control/restorable.hpp"
 #include "folder/checked_note.hpp"
 #include "launch/memory_room.hpp"
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -17,6 +19,7 @@ namespace {
 
 // The coordinator waits longer after each, and about 13 s in all.
 constexpr unsigned tries_to_read = 7;
+constexpr std::string_view begun_mark = ".begun";
 
 std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
   std::set<std::string> names;
@@ -31,12 +34,11 @@ SavedPart decode_index(const std::string& text) {
   throw std::invalid_argument("damaged");
 }
 
-FileSizes ask_to_copy(Connection& receiver, Json request, const std::vector<SavedPart>& parts) {
+FileSizes lacking_in(const Json& reply, const std::vector<SavedPart>& parts) {
   FileSizes all;
   for (const SavedPart& part : parts) all.insert(part.files.begin(), part.files.end());
   FileSizes lacking;
-  for (const std::string& name : receiver.call("copy", std::move(request)).at("lacking").get<Names>())
-    lacking[name] = all.at(name);
+  for (const std::string& name : reply.at("lacking").get<Names>()) lacking[name] = all.at(name);
   return lacking;
 }
 
@@ -106,21 +108,49 @@ CheckpointStore::Listed CheckpointStore::by_index(const std::string& job,
 }
 
 std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, const std::string& token,
-                                                      const Checkpoint& restore) {
+                                                      const Checkpoint& restore, const Checkpoint& young) {
   const std::lock_guard lock(mutex_);
+  if (restore.attempt == 0) held_.erase(job);
   tokens_[job] = token;
   received_.erase(job);
   listed_[job].clear();
   fs::create_directories(files_of(job));
   fs::create_directories(root_ / job / "parts");
   try {
-    std::vector<SavedPart> whole = keep_only(job, restore);
+    std::vector<SavedPart> whole = keep_only(job, restore, young);
     listed_[job] = by_index(job, whole);
     return whole;
   } catch (const std::system_error&) {
     if (++failed_reads_[job] <= tries_to_read) throw;
     return {};  // the fault is not one that passes, so the job must do without this machine's parts
   }
+}
+
+Names CheckpointStore::senders(const std::string& job) {
+  const std::lock_guard lock(mutex_);
+  Names names;
+  std::ranges::transform(held_[job], std::back_inserter(names), &SavedPart::machine);
+  return names;
+}
+
+bool CheckpointStore::is_held(const std::string& job, const std::string& name) const {
+  const std::string whole =
+      name.ends_with(begun_mark) ? name.substr(0, name.size() - begun_mark.size()) : name;
+  return held_.contains(job) && std::ranges::any_of(held_.at(job), [&](const SavedPart& piece) {
+           return piece.files.contains(whole);
+         });
+}
+
+// collect() then deletes the files that nothing else needs.
+void CheckpointStore::release(const std::string& job, const std::function<bool(const SavedPart&)>& is_over) {
+  if (!held_.contains(job)) return;
+  std::erase_if(held_.at(job), [&](const SavedPart& piece) {
+    if (!is_over(piece)) return false;
+    Names& loose = received_[job][Age()];
+    for (const auto& [name, bytes] : piece.files)
+      loose.insert(loose.end(), {name, name + std::string(begun_mark)});
+    return true;
+  });
 }
 
 void CheckpointStore::end_attempt(const std::string& job, const std::string& token) {
@@ -131,19 +161,19 @@ void CheckpointStore::end_attempt(const std::string& job, const std::string& tok
   }
 }
 
-std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const Checkpoint& restore) {
+std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const Checkpoint& restore,
+                                                  const Checkpoint& young) {
   std::vector<SavedPart> whole;
   std::set<fs::path> needed;
   for (SavedPart& part : restore.attempt == 0 ? std::vector<SavedPart>() : load(job)) {
-    const std::int64_t epoch = part.base_epoch != 0 ? part.base_epoch : part.epoch;
-    if (part.token != restore.token || epoch != restore.epoch || !is_whole(job, part)) continue;
+    if ((!part.is_of(restore) && !part.is_of(young)) || !is_whole(job, part)) continue;
     needed.insert(index_of(job, part));
     for (const auto& [name, bytes] : part.files) needed.insert(files_of(job) / name);
     whole.push_back(std::move(part));
   }
   for (const fs::path& folder : {root_ / job / "parts", files_of(job)}) {
     for (const fs::path& file : read_folder(folder)) {
-      if (!needed.contains(file)) discard(file);
+      if (!needed.contains(file) && !is_held(job, file.filename())) discard(file);
     }
   }
   return whole;
@@ -230,30 +260,27 @@ void CheckpointStore::sync_folders(const std::string& job) const {
 
 void CheckpointStore::collect(const std::string& job, const Signal& signal) {
   std::unique_lock lock(mutex_);
-  const Age committed(signal.committed.attempt, signal.committed.epoch);
-  const auto is_abandoned = [&](const Age& age) {
-    return age.first == signal.attempt && age.second <= signal.abandoned_epoch && age != committed;
-  };
+  release(job, [&](const SavedPart& piece) { return piece.attempt <= signal.committed.attempt; });
   std::set<std::string> doomed;
   Listed read;
   Listed& parts = listed_.contains(job) ? listed_[job] : read = by_index(job, load(job));
   std::erase_if(parts, [&](const auto& entry) {
     const auto& [index, part] = entry;
-    const Age age(part.attempt, part.epoch);
-    if (age >= committed && (!is_abandoned(age) || part.base_epoch != 0)) return false;
+    if (may_be_restored(part.attempt, part.epoch, signal, part.base_epoch != 0)) return false;
     discard(index);
     for (const auto& [name, bytes] : part.files) doomed.insert(name);
     return true;
   });
   if (const auto received = received_.find(job); received != received_.end()) {
     std::erase_if(received->second, [&](const auto& entry) {
-      const bool is_over = entry.first < committed || is_abandoned(entry.first);
+      const bool is_over = !may_be_restored(entry.first.first, entry.first.second, signal);
       if (is_over) doomed.insert(entry.second.begin(), entry.second.end());
       return is_over;
     });
   }
   for (const auto& [index, part] : parts)
     std::erase_if(doomed, [&files = part.files](const std::string& name) { return files.contains(name); });
+  std::erase_if(doomed, std::bind_front(&CheckpointStore::is_held, this, job));
   lock.unlock();
   for (const std::string& name : doomed) discard(files_of(job) / name);
 }
@@ -336,6 +363,7 @@ void CheckpointStore::remove(const std::string& job) {
     tokens_.erase(job);
     received_.erase(job);
     listed_.erase(job);
+    held_.erase(job);
     failed_reads_.erase(job);
   }
   // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
@@ -352,17 +380,27 @@ void CheckpointStore::send(Connection& receiver, const std::string& job, const s
 
 FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, const std::string& token,
                                  const std::vector<SavedPart>& parts) {
-  return ask_to_copy(receiver, {{"job", job}, {"attempt", token}, {"parts", parts}}, parts);
+  return lacking_in(receiver.call("copy", {{"job", job}, {"attempt", token}, {"parts", parts}}), parts);
+}
+
+FileSizes CheckpointStore::ask_to_hold(Connection& receiver, const std::string& job, const std::string& token,
+                                       const SavedPart& piece) {
+  const Json request{{"job", job}, {"attempt", token}, {"piece", piece}, {"holds", true}};
+  return lacking_in(receiver.call("copy", request), {piece});
 }
 
 void CheckpointStore::send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
                                    const std::function<void(const std::string& file)>& before_each,
-                                   const Sink& onlooker) const {
+                                   const Sink& onlooker, std::uint64_t first_byte) const {
   for (const auto& [name, bytes] : lacking) {
     if (before_each) before_each(name);
     const fs::path file = files_of(job) / plain_name(name);
-    receiver.send({{"bytes", fs::file_size(file)}});
-    read_chunks(file, [&](std::string_view chunk) {
+    const Descriptor opened(file, O_RDONLY);
+    const std::uint64_t size = fs::file_size(file);
+    if (::lseek(opened.get(), static_cast<off_t>(first_byte), SEEK_SET) < 0)
+      throw_errno("cannot read " + name);
+    receiver.send({{"bytes", size - std::min(size, first_byte)}});
+    read_open_file(opened, file, [&](std::string_view chunk) {
       if (onlooker) onlooker(chunk);
       receiver.send_bytes(chunk);
     });
@@ -373,20 +411,49 @@ void CheckpointStore::send_offered(Connection& receiver, const std::string& job,
 void CheckpointStore::send_ahead(Connection& receiver, const std::string& job, const std::string& token,
                                  const SavedPart& piece, std::uint64_t later_bytes,
                                  const Sink& onlooker) const {
-  Json request{{"job", job},
-               {"attempt", token},
-               {"parts", Json::array()},
-               {"piece", piece},
-               {"later_bytes", later_bytes}};
-  send_offered(receiver, job, ask_to_copy(receiver, std::move(request), {piece}), {}, onlooker);
+  const Json reply = receiver.call(
+      "copy", {{"job", job}, {"attempt", token}, {"piece", piece}, {"later_bytes", later_bytes}});
+  send_offered(receiver, job, lacking_in(reply, {piece}), {}, onlooker,
+               reply.value("begun", std::uint64_t{0}));
+}
+
+// A broken connection may still be writing the same bytes. Each goes on from the file's end as it found it,
+// so a file that has its size has them all.
+void CheckpointStore::receive_rest(Connection& sender, const std::string& job, const std::string& name,
+                                   std::uint64_t bytes) {
+  const std::string begun = name + std::string(begun_mark);
+  Descriptor file(::open((files_of(job) / begun).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const off_t end = file.get() < 0 ? -1 : ::lseek(file.get(), 0, SEEK_END);
+  if (end < 0) throw_errno("cannot write to " + files_of(job).string());
+  sender.send({{"lacking", Names{name}}, {"begun", end}});
+  sender.receive_bytes(sender.receive().at("bytes"),
+                       [&](std::string_view chunk) { write_all(file.get(), chunk, files_of(job)); });
+  const bool is_closed = ::close(file.release()) == 0;
+  const std::lock_guard lock(mutex_);
+  if (!is_closed || !has_file(job, begun, bytes)) {
+    discard(files_of(job) / begun);
+    throw std::runtime_error("a file of the checkpoint did not arrive whole");
+  }
+  fs::rename(files_of(job) / begun, files_of(job) / name);
+  if (!is_held(job, name)) received_[job][Age()].push_back(name);
 }
 
 void CheckpointStore::receive(Connection& sender, const Json& request) {
   const std::string job = plain_name(request.at("job"));
-  const std::vector<SavedPart> parts = request.at("parts");
+  const std::vector<SavedPart> parts = request.value("parts", std::vector<SavedPart>());
   const std::string token = request.at("attempt");
   const std::vector<SavedPart> offered =
       request.contains("piece") ? std::vector{request["piece"].get<SavedPart>()} : parts;
+  const bool holds = request.contains("holds");
+  std::unique_lock lock(mutex_);
+  if (holds) {
+    require_current(job, token);
+    release(job, [&](const SavedPart& piece) { return piece.machine == offered.front().machine; });
+    held_[job].push_back(offered.front());
+  }
+  const bool resumes = parts.empty() && offered.size() == 1 && offered.front().files.size() == 1 &&
+                       is_held(job, offered.front().files.begin()->first);
+  lock.unlock();
   FileSizes lacking;
   for (const SavedPart& part : offered) {
     for (const auto& [name, bytes] : part.files) {
@@ -400,6 +467,11 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
     throw std::runtime_error("its disk is full, being memory that the job needs");
   Names names;
   for (const auto& [name, bytes] : lacking) names.push_back(name);
+  if (holds) return sender.send({{"lacking", names}});
+  if (resumes && !names.empty()) {
+    receive_rest(sender, job, names.front(), lacking.begin()->second);
+    return sender.send(Json::object());
+  }
   sender.send({{"lacking", names}});
   for (const std::string& name : names) {
     const std::uint64_t bytes = sender.receive().at("bytes");
@@ -407,7 +479,7 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
     // TLS has checked them this far, and the part has the hash by which they are checked from here on.
     sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append_unhashed(chunk); });
     draft.close();
-    const std::lock_guard lock(mutex_);
+    const std::lock_guard held(mutex_);
     require_current(job, token);
     draft.publish_private(files_of(job) / name);
     received_[job][{offered.front().attempt, offered.front().epoch}].push_back(name);
@@ -415,6 +487,10 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
   add(job, token, parts);
   // The machine that saved and synced an earlier attempt's part may be gone, or going.
   if (!parts.empty() && parts.front().token != token) sync(job, parts);
+  if (!parts.empty() && parts.front().token == token) {
+    const std::lock_guard held(mutex_);
+    release(job, [&](const SavedPart& piece) { return piece.machine == parts.front().machine; });
+  }
   sender.send(Json::object());
 }
 

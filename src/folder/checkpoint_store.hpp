@@ -1,6 +1,7 @@
 // A machine's checkpoint files: its own domains' parts, and copies of another machine's.
 //
 //   JOB/files/NAME                  written by nodes, or received
+//   JOB/files/NAME.begun            the first bytes of one that a repair is sending
 //   JOB/parts/ATTEMPT-EPOCH-DOMAIN  which files one part needs; written only once they are all here
 //   JOB/committed                   the latest checkpoint that this machine knows to be committed
 //
@@ -37,6 +38,11 @@ struct SavedPart {
   Moment moment{};                 // with no writes if an earlier release saved it
   // Of its files as they were saved, unless an earlier release did that.
   std::map<std::string, std::string> hashes{};
+
+  // Or may stand in for one that is.
+  [[nodiscard]] bool is_of(const Checkpoint& cut) const {
+    return token == cut.token && (base_epoch != 0 ? base_epoch : epoch) == cut.epoch;
+  }
 };
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
            memory_bytes, moment, hashes)
@@ -62,10 +68,12 @@ class CheckpointStore {
   // missing.
   void note_timeline(Timeline timeline) { timeline_ = std::make_shared<const Timeline>(std::move(timeline)); }
 
-  // Deletes all but `restore` and what was salvaged since, refuses other attempts from now on, and returns
-  // the parts that are whole. Requires: attempts begin in their order.
+  // Deletes all but those two cuts, what was salvaged since, and what is held for repairs. It refuses other
+  // attempts from now on, and returns the parts that are whole. Requires: attempts begin in their order.
   std::vector<SavedPart> begin_attempt(const std::string& job, const std::string& token,
-                                       const Checkpoint& restore);
+                                       const Checkpoint& restore, const Checkpoint& young = {});
+  // The machines for which files are held.
+  [[nodiscard]] Names senders(const std::string& job);
 
   // Deletes the files of evicted values, which no checkpoint needs, unless a later attempt has begun.
   void end_attempt(const std::string& job, const std::string& token);
@@ -118,11 +126,16 @@ class CheckpointStore {
                                        const std::vector<SavedPart>& parts);
   void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
                     const std::function<void(const std::string& file)>& before_each = {},
-                    const Sink& onlooker = {}) const;
+                    const Sink& onlooker = {}, std::uint64_t first_byte = 0) const;
   // Sends the files of `piece`, which is some of a part that will follow. The other machine refuses unless it
   // has room for `later_bytes` too. `onlooker` sees the bytes that are sent.
   void send_ahead(Connection& receiver, const std::string& job, const std::string& token,
                   const SavedPart& piece, std::uint64_t later_bytes, const Sink& onlooker = {}) const;
+  // Has the other machine *hold* the files of `piece` for its saver, in place of any that it did, and returns
+  // those that are lacking. What has come of them, even in part, outlasts cuts and attempts, until the saver
+  // sends a new part or the attempt commits.
+  [[nodiscard]] static FileSizes ask_to_hold(Connection& receiver, const std::string& job,
+                                             const std::string& token, const SavedPart& piece);
   void receive(Connection& sender, const Json& request);
 
  private:
@@ -135,7 +148,12 @@ class CheckpointStore {
   [[nodiscard]] bool is_of_lost_past(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
   [[nodiscard]] Listed by_index(const std::string& job, const std::vector<SavedPart>& parts) const;
-  std::vector<SavedPart> keep_only(const std::string& job, const Checkpoint& restore);
+  std::vector<SavedPart> keep_only(const std::string& job, const Checkpoint& restore,
+                                   const Checkpoint& young);
+  void receive_rest(Connection& sender, const std::string& job, const std::string& name, std::uint64_t bytes);
+  // These two require the mutex.
+  [[nodiscard]] bool is_held(const std::string& job, const std::string& name) const;
+  void release(const std::string& job, const std::function<bool(const SavedPart& held)>& is_over);
   void require_current(const std::string& job, const std::string& token) const;
 
   const fs::path root_;
@@ -148,6 +166,7 @@ class CheckpointStore {
   std::map<std::string, Listed> listed_;
   // By job, the files that came for each checkpoint. Their parts may never follow.
   std::map<std::string, std::map<Age, Names>> received_;
+  std::map<std::string, std::vector<SavedPart>> held_;  // by job, with one piece for each saver
 };
 
 }  // namespace troth::keeper

@@ -57,6 +57,8 @@
 //   answer       {id, ...}            the reply to an `ask`
 // Keeper to node:
 //   committed    {epoch}  to domain 0: the checkpoint is in the catalog, and the next may begin
+//   young        {epoch}  the same, but it lacks copies, so the job may yet go back behind it; `committed`
+//                may follow
 //   outlook      {seconds_between_losses, bookkeeping_seconds}  to domain 0; see cut_policy.hpp
 //   abandoned    {epoch}  to domain 0: it will not commit, and the next may begin
 //   pause        {}       start no more tasks; and in domain 0, cut as soon as the last checkpoint is settled

@@ -23,11 +23,8 @@ void Attempt::complain(Trouble trouble, std::string text) {
 void Attempt::prepare() {
   keeper_.parts.begin_attempt(order_);
   begin(dice().up_to(50ms), [this] {
-    for (const Part& part : keeper_.parts.of(order_.submission.id, order_.restore)) {
-      share_.parts.push_back({part.domain, "manifest"});
-      share_.part_bytes.push_back(1);
-      if (part.saver == keeper_.self.name) share_.own_parts.push_back(part.domain);
-    }
+    share_.committed = keeper_.parts.held_of(order_.submission.id, order_.restore);
+    share_.young = keeper_.parts.held_of(order_.submission.id, order_.young);
     if (position_ < order_.working) {
       try {
         keeper_.files.obtain(order_.submission.program.hash, order_.holders);
@@ -44,24 +41,58 @@ void Attempt::prepare() {
 
 void Attempt::follow_layout(const Json& packed) {
   if (!share_.prepared || partners_ || packed.at("attempt") != order_.attempt) return;
-  const Layout layout = unpack_layout(packed, order_, {});
+  layout_ = unpack_layout(packed, order_, {});
   partners_.emplace();
-  for (const std::uint32_t partner : layout.partners.at(position_))
+  for (const std::uint32_t partner : layout_.partners.at(position_))
     partners_->push_back(order_.machines.at(partner));
   if (position_ >= order_.working) return;
-  begin(dice().up_to(dice().one_in(10) ? 4s : 50ms), [this, restore = layout.restore] {
-    std::vector<Part> loaded = keeper_.parts.of(order_.submission.id, order_.restore);
-    std::erase_if(loaded, [&](const Part& part) {
-      return restore.empty() || restore.at(part.domain).domain != position_;
-    });
+  begin(dice().up_to(dice().one_in(10) ? 4s : 50ms), [this] {
+    const std::vector<launch::Part>& restore = layout_.restore;
+    const Checkpoint cut = restore.empty()         ? Checkpoint()
+                           : layout_.is_from_young ? order_.young
+                                                   : order_.restore;
+    std::vector<Part> loaded = keeper_.parts.of(order_.submission.id, cut);
+    std::erase_if(loaded, [&](const Part& part) { return restore.at(part.domain).domain != position_; });
     if (std::ssize(loaded) < std::ranges::count(restore, position_, &launch::Part::domain))
-      violation(keeper_.self.name + " is to load a part that it lacks");
-    start_nodes(!restore.empty());
-    for (const Part& part : loaded) (void)copy(part);
+      violation("I1: " + keeper_.self.name + " is to load a part that it lacks");
+    std::vector<Part> committed = keeper_.parts.of(order_.submission.id, order_.restore);
+    std::erase_if(committed, [this](const Part& part) {
+      return std::ranges::count(layout_.repairs,
+                                std::pair(part.domain, static_cast<std::uint32_t>(position_))) == 0;
+    });
+    start_nodes(cut);
+    repair(committed, loaded);
   });
 }
 
-void Attempt::start_nodes(bool restores) {
+// It may well take longer than the attempt lasts.
+void Attempt::repair(const std::vector<Part>& committed, const std::vector<Part>& loaded) {
+  const auto is_adopted = [this](const Part& part) { return part.saver != keeper_.self.name; };
+  is_repairing_ = !partners_->empty() &&
+                  (std::ranges::any_of(loaded, is_adopted) || (!loaded.empty() && dice().one_in(4)));
+  for (const std::vector<Part>* const parts : {&committed, &loaded}) {
+    if (is_repairing_) sleep_for(dice().up_to(dice().among<Duration>({100ms, 3s, 10s})));
+    if (is_over_) return;
+    for (const Part& part : *parts) (void)copy(part);
+  }
+  is_repairing_ = false;
+  if (const auto part = uncopied_; part && copy(*part) && tally_.epoch == part->checkpoint.epoch)
+    tally_.is_young = false;
+}
+
+// A checkpoint that a young cut has overtaken must get its copies back all the same.
+void Attempt::check_repairs() const {
+  if (!layout_.is_from_young || order_.working < order_.machines.size() || order_.working == 1) return;
+  std::map<std::uint32_t, unsigned> copies;
+  for (std::size_t position = 0; position < order_.working; ++position) {
+    for (const launch::Part& part : peer(position)->share_.committed.parts) ++copies[part.domain];
+  }
+  for (const auto& [part, position] : layout_.repairs) ++copies[part];
+  if (std::ranges::any_of(copies, [](const auto& each) { return each.second == 1; }))
+    violation("I3: nobody is to copy a part of the checkpoint that has one copy");
+}
+
+void Attempt::start_nodes(const Checkpoint& cut) {
   Monitor& monitor = keeper_.cluster.monitor;
   monitor.on_start(keeper_.process, order_, began_);
   share_.started = true;
@@ -69,8 +100,13 @@ void Attempt::start_nodes(bool restores) {
   share_.pids = {1};
   keeper_.report_soon();
   if (position_ > 0) return;
-  if (!restores) monitor.on_start_from_root(order_);
-  const Work work = restores ? monitor.work_at(order_.restore) : Work();
+  monitor.on_start_from(order_, cut);
+  // Some are such that no other copy would do, as when a task does not repeat itself.
+  if (layout_.is_from_young && (cut.attempt + cut.epoch) % 5 == 0) {
+    monitor.count("bad young cuts");
+    share_.verdict = {Trouble::bad_part, "a task has diverged", whole_checkpoint};
+  }
+  const Work work = cut.attempt != 0 ? monitor.work_at(cut) : Work();
   share_.restored_tasks = work.steps;
   next_cut_ = now() + dice().up_to(2s);
   begin({}, [this, work] { lead(work); });
@@ -110,10 +146,13 @@ bool Attempt::copy(const Part& part) const {
 void Attempt::save(const Part& part) {
   keeper_.parts.add(order_.submission.id, order_.token, part);
   const std::int64_t epoch = part.checkpoint.epoch;
-  if (!copy(part)) {
+  const bool is_young = is_repairing_;
+  if (is_young) uncopied_ = part;
+  if (!is_young && !copy(part)) {
     tally_.failed_epoch = tally_.uncopied_epoch = std::max(tally_.failed_epoch, epoch);
   } else if (epoch > tally_.epoch) {
     mark_safe(tally_, epoch, position_);
+    tally_.is_young = is_young;
   }
   keeper_.send_tallies();
 }
@@ -130,15 +169,16 @@ Attempt* Attempt::peer(std::size_t position) const {
 
 void Attempt::cut_if_due(const Work& work) {
   const std::int64_t settled =
-      std::max({signal_.committed.token == order_.token ? signal_.committed.epoch : 0,
+      std::max({signal_.newest_cut().token == order_.token ? signal_.newest_cut().epoch : 0,
                 signal_.abandoned_epoch, std::int64_t{0}});
   if (!order_.submission.checkpoints || settled < epoch_ || (now() < next_cut_ && !signal_.paused)) return;
   next_cut_ = now() + dice().up_to(6s);
   const Checkpoint checkpoint{order_.attempt, ++epoch_, order_.working, order_.token};
   for (std::uint32_t position = 0; position < order_.working; ++position) {
     Attempt& each = *peer(position);
-    each.begin(dice().up_to(50ms), [&each, part = Part{checkpoint, position, order_.machines[position],
-                                                       work}] { each.save(part); });
+    each.begin(
+        dice().up_to(dice().one_in(20) ? 2s : 50ms),
+        [&each, part = Part{checkpoint, position, order_.machines[position], work}] { each.save(part); });
   }
 }
 
@@ -149,6 +189,7 @@ void Attempt::lead(Work work) {
     std::size_t reached = 0;
     while (reached < order_.working && peer(reached) != nullptr) ++reached;
     if (reached < order_.working) continue;
+    if (epoch_ == 0) check_repairs();
     cut_if_due(work);
     if (signal_.paused) continue;
     if (program.awaits_mail(work)) {

@@ -28,7 +28,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // Runs that on a thread of its own, after `delay`, unless the attempt is over by then.
   void begin(Duration delay, std::function<void()> work);
   void complain(Trouble trouble, std::string text);
-  void start_nodes(bool restores);
+  void start_nodes(const Checkpoint& cut);
+  void repair(const std::vector<Part>& committed, const std::vector<Part>& loaded);
   void save(const Part& part);
   [[nodiscard]] bool copy(const Part& part) const;
 
@@ -36,6 +37,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void lead(Work work);
   // Null unless it runs, and can be reached.
   [[nodiscard]] Attempt* peer(std::size_t position) const;
+  // Requires: every working machine has been reached.
+  void check_repairs() const;
   void cut_if_due(const Work& work);
   // These make one try.
   void read_message(Work& work);
@@ -52,7 +55,10 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::optional<Names> partners_;  // none until it is laid out
   const Instant began_ = now();
   bool is_over_ = false;
-  std::int64_t epoch_ = 0;  // of the latest cut
+  Layout layout_;
+  bool is_repairing_ = false;
+  std::optional<Part> uncopied_;  // the latest that was left out meanwhile
+  std::int64_t epoch_ = 0;        // of the latest cut
   Instant next_cut_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "keeper/coordinator/mail/mail_page.hpp"
 #include "keeper/membership/ledger.hpp"
+#include "keeper/rules/cuts.hpp"
 
 namespace troth::keeper::simulated {
 
@@ -57,8 +58,16 @@ void Monitor::note_job(JobRecord record, bool is_new_write) {
   if (is_new_job && !has_ended(job.state)) promise(job.submission.program, Custody::Kind::input);
   if (is_new_write && job.checkpoint != before.checkpoint && job.checkpoint.attempt > 0) {
     count("checkpoints");
+    if (job.checkpoint == before.young.cut) count("promotions");
     check_commit(job.checkpoint);
   }
+  if (is_new_write && job.young.cut != before.young.cut && job.young.cut.attempt > 0) {
+    count("young cuts");
+    check_young(job.young.cut);
+  }
+  if (job.young.cut.attempt == job.attempts && !job.history.empty() &&
+      job.history.back().contains("final_cut") && job.history.back().at("ended_because") != stopped_to_grow)
+    violation(fmt::format("job {} has given up its machines with only a young cut", id));
   if (!has_ended(job.state)) return;
   if (is_new_write) check_end(life);
   custody_.release(job.life, Custody::Kind::input);
@@ -139,11 +148,20 @@ void Monitor::note_erasure(const std::string& id) {
   }
 }
 
-void Monitor::on_start_from_root(const Order& order) const {
+void Monitor::on_start_from(const Order& order, const Checkpoint& cut) {
+  if (order.young.attempt != 0)
+    count(cut == order.young ? "starts from a young cut" : "starts behind a young cut");
   const auto life = lives_.find(order.life);
   if (life != lives_.end() && life->second.record.checkpoint == order.restore &&
       life->second.record.attempts == order.attempt)
-    check_start_from_root(order);
+    check_start_from(order, cut);
+}
+
+void Monitor::on_erased(const Checkpoint& cut) const {
+  for (const JobRecord& job : went_back_at_ == Instant::min() ? unended_jobs() : std::vector<JobRecord>()) {
+    if (cut == job.checkpoint)
+      violation(fmt::format("I3: a keeper deletes a part of the checkpoint of {}", job.submission.id));
+  }
 }
 
 void Monitor::change_disk(Machine& machine, Disk disk) {

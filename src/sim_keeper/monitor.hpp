@@ -28,7 +28,9 @@ class Monitor : public RunWatch {
   void on_result(const FilePointer& result, const Work& work) {
     results_[result->blob().hash] = {result, work};
   }
-  void on_start_from_root(const Order& order) const;
+  // The `cut` is none at the root.
+  void on_start_from(const Order& order, const Checkpoint& cut);
+  void on_erased(const Checkpoint& cut) const;
 
   // What befalls disks. The first does nothing if the change could take a file's last copy.
   void change_disk(Machine& machine, Disk disk);

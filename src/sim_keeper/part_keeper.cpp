@@ -1,5 +1,6 @@
 #include "sim_keeper/part_keeper.hpp"
 
+#include "control/restorable.hpp"
 #include "sim_keeper/monitor.hpp"
 
 namespace troth::keeper::simulated {
@@ -12,11 +13,28 @@ std::vector<Part> PartKeeper::of(const std::string& job, const Checkpoint& check
   return parts;
 }
 
+HeldParts PartKeeper::held_of(const std::string& job, const Checkpoint& checkpoint) const {
+  HeldParts held;
+  for (const Part& part : of(job, checkpoint)) {
+    held.parts.push_back({part.domain, "manifest"});
+    held.bytes.push_back(1);
+    if (part.saver == machine_.name) held.own.push_back(part.domain);
+  }
+  return held;
+}
+
+void PartKeeper::erase(const std::string& job, const std::function<bool(const Checkpoint&)>& is_needless) {
+  std::erase_if(machine_.disk.parts, [&](const auto& each) {
+    if (each.first != job || !is_needless(each.second.checkpoint)) return false;
+    monitor_.on_erased(each.second.checkpoint);
+    return true;
+  });
+}
+
 void PartKeeper::begin_attempt(const Order& order) {
   tokens_[order.submission.id] = order.token;
-  std::erase_if(machine_.disk.parts, [&](const auto& each) {
-    return each.first == order.submission.id && each.second.checkpoint != order.restore;
-  });
+  erase(order.submission.id,
+        [&](const Checkpoint& cut) { return cut != order.restore && cut != order.young; });
 }
 
 void PartKeeper::add(const std::string& job, const std::string& token, const Part& part) {
@@ -27,13 +45,7 @@ void PartKeeper::add(const std::string& job, const std::string& token, const Par
 }
 
 void PartKeeper::collect(const std::string& job, const Signal& signal) {
-  const auto age_of = [](const Checkpoint& each) { return std::pair(each.attempt, each.epoch); };
-  std::erase_if(machine_.disk.parts, [&](const auto& each) {
-    const Checkpoint& own = each.second.checkpoint;
-    const bool is_abandoned =
-        own.attempt == signal.attempt && own.epoch <= signal.abandoned_epoch && own != signal.committed;
-    return each.first == job && (is_abandoned || age_of(own) < age_of(signal.committed));
-  });
+  erase(job, [&](const Checkpoint& cut) { return !may_be_restored(cut.attempt, cut.epoch, signal); });
 }
 
 bool PartKeeper::give(const std::string& address, const Order& order, const Part& part) const try {

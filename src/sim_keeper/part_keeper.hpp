@@ -16,7 +16,8 @@ class PartKeeper {
       : machine_(machine), network_(network), monitor_(monitor) {}
 
   [[nodiscard]] std::vector<Part> of(const std::string& job, const Checkpoint& checkpoint) const;
-  // Deletes all but those that it restores, and refuses other attempts from now on.
+  [[nodiscard]] HeldParts held_of(const std::string& job, const Checkpoint& checkpoint) const;
+  // Deletes all but those that it may restore, and refuses other attempts from now on.
   void begin_attempt(const Order& order);
   // Throws Refusal if the attempt with that token is over.
   void add(const std::string& job, const std::string& token, const Part& part);
@@ -30,6 +31,8 @@ class PartKeeper {
   [[nodiscard]] Json reread_parts(const Json& request) const;
 
  private:
+  void erase(const std::string& job, const std::function<bool(const Checkpoint&)>& is_needless);
+
   Machine& machine_;
   const Network& network_;
   Monitor& monitor_;

@@ -68,6 +68,12 @@ void RunWatch::check_commit(const Checkpoint& checkpoint) const {
                           checkpoint.epoch, checkpoint.attempt));
 }
 
+void RunWatch::check_young(const Checkpoint& cut) const {
+  if (!saved_.contains(cut) || saved_.at(cut).holders.size() < cut.parts)
+    violation(fmt::format("I2: cut {} of attempt {} counts before each machine has vouched for it", cut.epoch,
+                          cut.attempt));
+}
+
 Names RunWatch::holders_of(const std::string& job, const Checkpoint& checkpoint, std::uint32_t part) const {
   Names holders;
   for (const auto& [name, machine] : machines_) {
@@ -78,18 +84,28 @@ Names RunWatch::holders_of(const std::string& job, const Checkpoint& checkpoint,
   return holders;
 }
 
-// It may, if some part is only on machines that have lately been in trouble.
-void RunWatch::check_start_from_root(const Order& order) const {
+// It may go further back if some part is only on machines that have lately been in trouble. A young cut is
+// sought less widely than a checkpoint.
+void RunWatch::check_start_from(const Order& order, const Checkpoint& cut) const {
   const auto is_sound = [this](const std::string& name) {
     const auto is_past = [&](const std::map<std::string, Instant>& times) {
       return !times.contains(name) || times.at(name) < now() - 20s;
     };
     return machines_.at(name).keeper != nullptr && is_past(troubled_until_) && is_past(given_up_until_);
   };
-  for (std::uint32_t part = 0; part < order.restore.parts; ++part) {
-    if (std::ranges::none_of(holders_of(order.submission.id, order.restore, part), is_sound)) return;
-  }
-  if (order.restore.attempt > 0)
+  const auto is_whole = [&](const Checkpoint& each, const std::function<bool(const std::string&)>& counts) {
+    for (std::uint32_t part = 0; part < each.parts; ++part) {
+      if (std::ranges::none_of(holders_of(order.submission.id, each, part), counts)) return false;
+    }
+    return each.attempt > 0;
+  };
+  const auto works = [&](const std::string& name) {
+    return is_sound(name) &&
+           std::count(order.machines.begin(), order.machines.begin() + order.working, name) > 0;
+  };
+  if (cut != order.young && is_whole(order.young, works))
+    violation(fmt::format("I4: job {} goes back behind its young cut, which is whole", order.submission.id));
+  if (cut.attempt == 0 && is_whole(order.restore, is_sound))
     violation(fmt::format("G4: job {} starts from its root, although its checkpoint is whole",
                           order.submission.id));
 }

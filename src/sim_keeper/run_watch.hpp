@@ -28,7 +28,8 @@ class RunWatch {
   void forget_holds() { holds_.clear(); }
   void on_lost_parts(const Machine& machine);
   void check_commit(const Checkpoint& checkpoint) const;
-  void check_start_from_root(const Order& order) const;
+  void check_young(const Checkpoint& cut) const;
+  void check_start_from(const Order& order, const Checkpoint& cut) const;
   void check_parts_without(const Machine& leaver, const JobRecord& job) const;
 
  private:

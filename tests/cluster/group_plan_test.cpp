@@ -178,7 +178,8 @@ class Cluster {
       return machines[holder].orders.contains(order.id);
     };
     if (std::ranges::none_of(order.holders, has_copy)) return;
-    for (std::uint32_t part = 0; part < order.signal.committed.parts; ++part) share.parts.push_back({part});
+    for (std::uint32_t part = 0; part < order.signal.committed.parts; ++part)
+      share.committed.parts.push_back({part});
   }
 
   void compute(const std::string& name, Machine& machine, const GroupOrder& order) {

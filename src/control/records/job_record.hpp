@@ -21,6 +21,16 @@ struct Effort {
 };
 TROTH_JSON(Effort, tasks, work_seconds, fraction, parts)
 
+// A cut that is newer than the job's checkpoint, and is synced on its savers' disks, but lacks copies that
+// wait for a repair. The record's `checkpoint_` figures are then its own, and the checkpoint's are here.
+struct YoungCut {
+  Checkpoint cut;
+  double committed_seconds = 0;
+  double committed_at = 0;
+  Effort committed_effort;
+};
+TROTH_JSON(YoungCut, cut, committed_seconds, committed_at, committed_effort)
+
 // That a job keeps losing a long task to other jobs, and finishes none in between.
 struct Setback {
   double since = 0;         // or 0
@@ -52,6 +62,8 @@ struct JobRecord {
   double checkpoint_at = 0;
   Effort checkpoint_effort;
   std::uint32_t checkpoints = 0;
+  YoungCut young;
+  std::uint32_t young_cuts = 0;
   std::string identity;  // of the nodes that made the checkpoint
   // That tasks had opened when files were emitted. Those outlast their attempts, with or without a
   // checkpoint.
@@ -90,7 +102,7 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result,
            result_figures, start_seconds, figures, history, narrowings, groups, ungrouped, held, segments,
            protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
-           groups_saved, setback, lessons, emitters_libraries, is_unattended)
+           groups_saved, setback, lessons, emitters_libraries, is_unattended, young, young_cuts)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

@@ -46,7 +46,8 @@ struct Order {
   std::uint32_t working = 0;  // how many of them run nodes; a last one may only hold checkpoint copies
   Names holders;              // of the program and inputs
   Whereabouts whereabouts;
-  Checkpoint restore;
+  Checkpoint restore;            // the committed one
+  Checkpoint young;              // as in the JobRecord
   std::string stopped_because;   // between attempts, for each keeper's EventLog
   bool gave_way = false;         // that was no failure
   bool is_trunk = false;         // it may have groups
@@ -62,12 +63,13 @@ struct Order {
 
   // It then has only the id and the program's name, since nothing is to run.
   [[nodiscard]] bool is_abridged() const { return submission.program.hash.empty(); }
+  [[nodiscard]] const Checkpoint& newest_cut() const { return young.attempt != 0 ? young : restore; }
   // Attempts' numbers go back with the catalog, so they rank only orders that have the same.
   [[nodiscard]] std::string life_in_timeline() const { return life + '/' + moment.timeline; }
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, inherits_groups,
-           moment)
+           moment, young)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";
@@ -87,6 +89,10 @@ struct Layout {
   std::vector<launch::Part> restore;                 // indexed by the domain that saved the part
   std::vector<std::vector<std::uint32_t>> partners;  // by position in the order: who gets each one's copies
   std::vector<Spread> spreads;
+  // These two are for an attempt that begins from Order::young. Each part of the committed checkpoint that
+  // lacks a copy then has a machine, by position, that makes one all the same.
+  bool is_from_young = false;
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> repairs{};
 };
 
 // The part of an attempt's state that changes often.
@@ -100,8 +106,11 @@ struct Signal {
   bool finishing = false;             // measure the nodes and end them
   bool paused = false;                // start no task, and make a final cut
   double seconds_between_losses = 0;  // or 0
+  Checkpoint young{};                 // as in the JobRecord
+
+  [[nodiscard]] const Checkpoint& newest_cut() const { return young.attempt != 0 ? young : committed; }
 };
 TROTH_JSON(Signal, attempt, committed, abandoned_epoch, started, started_somewhere, failing, finishing,
-           paused, seconds_between_losses)
+           paused, seconds_between_losses, young)
 
 }  // namespace troth::keeper

@@ -79,14 +79,22 @@ struct Usage {
 TROTH_JSON(Usage, cpu_seconds, system_seconds, early_cpu_seconds, early_system_seconds, private_bytes,
            least_shared_bytes, most_shared_bytes)
 
+// What a machine has of one cut.
+struct HeldParts {
+  std::vector<launch::Part> parts;   // `domain` is the one that saved it
+  std::vector<std::uint32_t> own;    // those of them that this machine saved
+  std::vector<std::uint64_t> bytes;  // of memory, for each of `parts`; 0 if the program does not say
+};
+TROTH_JSON(HeldParts, parts, own, bytes)
+
 // One machine's share of an attempt. It changes a fixed number of times.
 struct Share {
   std::string token;
   bool prepared = false;
   std::vector<launch::Domain> domains;
-  std::vector<launch::Part> parts;       // of Order::restore that are here; `domain` is the one that saved it
-  std::vector<std::uint32_t> own_parts;  // those of them that this machine saved
-  std::vector<std::uint64_t> part_bytes;  // of memory, for each of `parts`; 0 if the program does not say
+  HeldParts committed;  // of Order::restore
+  HeldParts young;
+  Names senders;  // the machines whose unfinished repairs it holds
   std::uint64_t domain_memory_bytes = 0;
   bool started = false;
   std::string identity;
@@ -103,9 +111,9 @@ struct Share {
   bool measured = false;
   Usage usage;
 };
-TROTH_JSON(Share, token, prepared, domains, parts, own_parts, part_bytes, domain_memory_bytes, started,
-           identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
-           segments, has_group, is_in_main)
+TROTH_JSON(Share, token, prepared, domains, committed, young, senders, domain_memory_bytes, started, identity,
+           pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage, segments,
+           has_group, is_in_main)
 
 struct Report {
   Member member;

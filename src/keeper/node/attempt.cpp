@@ -161,12 +161,9 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
     share_.domains.push_back({Endpoint{machine_.advertised_host, listener.port}.text(), machine_.self.name,
                               machine_.shape.nodes / machine_.shape.domains, machine_.shape.workers});
   }
-  for (const SavedPart& part : prepared_->parts) {
-    share_.parts.push_back({part.domain, part.manifest});
-    const auto newer = std::ranges::find(prepared_->salvaged, part.domain, &SavedPart::domain);
-    share_.part_bytes.push_back((newer == prepared_->salvaged.end() ? part : *newer).memory_bytes);
-    if (part.machine == machine_.self.name) share_.own_parts.push_back(part.domain);
-  }
+  share_.committed = held_of(order_.restore);
+  share_.young = held_of(order_.young);
+  share_.senders = prepared_->senders;
   share_.domain_memory_bytes = machine_.shape.domain_memory_bytes;
   share_.prepared = true;
   events_.on_share();
@@ -174,12 +171,18 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
 
 void Attempt::follow_layout(const Json& packed) {
   if (!share_.prepared || layout_.attempt != 0 || packed.at("attempt") != order_.attempt) return;
-  layout_ = unpack_layout(packed, order_, prepared_->parts);
-  const Layout& layout = layout_;
-  copier_.emplace(machine_, order_.submission.id, order_.token,
-                  partners_of(order_, position_, layout.partners.at(position_), address_of_),
-                  layout.partners.at(position_).size());
-  for (const DomainSlot& slot : slots_in(layout, machine_)) domains_.push_back({.slot = slot});
+  choose_cut(packed);
+  for (const DomainSlot& slot : slots_in(layout_, machine_)) domains_.push_back({.slot = slot});
+  const std::vector<std::uint32_t>& partners = layout_.partners.at(position_);
+  CheckpointCopier::Charge charge{order_.submission.id, order_.attempt,
+                                  order_.token,         partners_of(order_, position_, partners, address_of_),
+                                  partners.size(),      domains_.size()};
+  // A group's cuts wait for its repair, which holds up no other group.
+  if (order_.bundles.empty())
+    charge.on_caught_up = lifetime_.bind([this](std::int64_t epoch) {
+      if (young_epochs_.erase(epoch) > 0) events_.on_checkpoint();
+    });
+  copier_.emplace(machine_, std::move(charge));
   fetch_shared_parts();
 }
 
@@ -231,7 +234,7 @@ void Attempt::adopt(std::size_t local, Started started) {
 void Attempt::follow(const Signal& signal) {
   if (signal.attempt != order_.attempt) return;
   const Signal before = std::exchange(signal_, signal);
-  if (signal.committed != before.committed) committed_at_ = now();
+  if (signal.newest_cut() != before.newest_cut()) committed_at_ = now();
   if (!domains_.empty() && domains_.front().slot.domain == 0 && domains_.front().process) {
     const DomainProcess& root = *domains_.front().process;
     if (signal.started != before.started || signal.seconds_between_losses != before.seconds_between_losses) {
@@ -245,6 +248,8 @@ void Attempt::follow(const Signal& signal) {
       door_.emplace(machine_, order_.token, layout_.key);
     if (door_ && signal.committed != before.committed && signal.committed.attempt == order_.attempt)
       root.send({{"type", "synced"}, {"epoch", signal.committed.epoch}});
+    if (signal.young != before.young && signal.young.attempt == order_.attempt)
+      root.send({{"type", "young"}, {"epoch", signal.young.epoch}});
     if (signal.abandoned_epoch != before.abandoned_epoch) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
@@ -445,17 +450,11 @@ void Attempt::on_started(Domain& domain, const Json& message) {
                                         machine_.self.name, share_.identity, identity)});
   }
   if (!std::ranges::all_of(domains_, &Domain::started)) return;
-  std::vector<SavedPart> loaded;
-  for (const Domain& each : domains_) {
+  for (const Domain& each : domains_)
     share_.pids.insert(share_.pids.end(), each.pids.begin(), each.pids.end());
-    std::ranges::copy_if(parts_to_load(each), std::back_inserter(loaded), [&](const SavedPart& part) {
-      return layout_.restore[part.domain].domain == each.slot.domain;
-    });
-  }
   share_.started = true;
   events_.on_share();
-  // Some of these lost their other copy with the machine whose loss began this attempt.
-  if (!loaded.empty()) copier_->secure(std::move(loaded), [](const std::string&, bool) {});
+  repair();
 }
 
 // A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.
@@ -634,6 +633,7 @@ void Attempt::tick() {
 
 Tally Attempt::tally() const {
   Tally total = checkpoint_;
+  total.is_young = young_epochs_.contains(total.epoch);
   for (const Domain& domain : domains_) merge(total, domain.progress);
   if (mail_ && mail_->is_fetching()) total.is_idle = false;
   if (const std::string note = mail_ ? mail_->note() : ""; !note.empty()) total.note = note;

@@ -43,7 +43,7 @@ class Attempt {
 
   void tell_root(const Json& message) const;
   // For a lone machine, once it is laid out: the addresses that get its checkpoints from now on.
-  void use_partners(Names addresses) { copier_->use_partners(std::move(addresses)); }
+  void use_partners(const Names& addresses) { copier_->use_partners(addresses); }
   // A verdict against the job stands only if this machine's files are sound, which takes a while to find out.
   void complain(Verdict verdict);
 
@@ -83,6 +83,10 @@ class Attempt {
   };
 
   void on_prepared(std::shared_ptr<Prepared> prepared);
+  [[nodiscard]] HeldParts held_of(const Checkpoint& cut) const;
+  // Takes the layout. What is prepared then has only the parts of the cut that is to be restored.
+  void choose_cut(const Json& packed_layout);
+  void repair();
   // Fetches the parts of which this machine loads a share and has no copy, and then starts the domains.
   void fetch_shared_parts();
   void start_domains();
@@ -150,6 +154,8 @@ class Attempt {
   Tally checkpoint_;                                         // the fields about checkpoints
   std::map<std::int64_t, std::vector<SavedPart>> uncopied_;  // by epoch
   std::map<std::int64_t, std::size_t> copied_;
+  std::set<std::int64_t> young_epochs_;  // whose parts a partner has yet to get
+  std::vector<SavedPart> to_repair_;     // of the checkpoint, if a young cut is restored in its place
   Instant committed_at_;
   std::optional<Salvage> salvage_;
   std::optional<RootExit> root_exit_;  // which then has the only process

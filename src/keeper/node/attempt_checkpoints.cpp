@@ -5,11 +5,50 @@
 
 #include "control/policy.hpp"
 #include "keeper/node/attempt.hpp"
+#include "keeper/rules/packed_layout.hpp"
 
 namespace troth::keeper {
 
 // A salvage holds up the next attempt, for no longer than this or half of the time that it could save.
 constexpr std::chrono::seconds longest_salvage{3};
+
+HeldParts Attempt::held_of(const Checkpoint& cut) const {
+  HeldParts held;
+  for (const SavedPart& part : prepared_->parts) {
+    if (!part.is_of(cut)) continue;
+    const auto newer = std::ranges::find_if(prepared_->salvaged, [&](const SavedPart& each) {
+      return each.is_of(cut) && each.domain == part.domain;
+    });
+    held.parts.push_back({part.domain, part.manifest});
+    held.bytes.push_back((newer == prepared_->salvaged.end() ? part : *newer).memory_bytes);
+    if (part.machine == machine_.self.name) held.own.push_back(part.domain);
+  }
+  return held;
+}
+
+void Attempt::choose_cut(const Json& packed_layout) {
+  const Checkpoint& cut = packed_layout.at("is_from_young") ? order_.young : order_.restore;
+  const auto is_of_other = [&](const SavedPart& part) { return !part.is_of(cut); };
+  std::ranges::copy_if(prepared_->parts, std::back_inserter(to_repair_), is_of_other);
+  std::erase_if(prepared_->parts, is_of_other);
+  std::erase_if(prepared_->salvaged, is_of_other);
+  layout_ = unpack_layout(packed_layout, order_, prepared_->parts);
+  std::erase_if(to_repair_, [this](const SavedPart& part) {
+    return std::ranges::count(layout_.repairs,
+                              std::pair(part.domain, static_cast<std::uint32_t>(position_))) == 0;
+  });
+}
+
+// Some parts lost their other copy with the machine whose loss began this attempt.
+void Attempt::repair() {
+  std::vector<SavedPart> loaded;
+  for (const Domain& domain : domains_) {
+    for (SavedPart& part : parts_to_load(domain)) {
+      if (std::ranges::count(loaded, part.domain, &SavedPart::domain) == 0) loaded.push_back(std::move(part));
+    }
+  }
+  copier_->inherit(layout_.is_from_young ? to_repair_ : loaded, loaded);
+}
 
 std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
   std::vector<SavedPart> parts;
@@ -40,7 +79,7 @@ void Attempt::fetch_shared_parts() {
   });
   Json request{{"job", order_.submission.id},
                {"attempt", order_.token},
-               {"checkpoint", order_.restore},
+               {"checkpoint", layout_.is_from_young ? order_.young : order_.restore},
                {"address", machine_.self.address}};
   in_background([caller = machine_.caller, sources, request, conclude]() mutable {
     std::vector<SavedPart> parts;
@@ -87,10 +126,12 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  const auto then = [this, epoch = batch.key(), count = batch.mapped().size()](const std::string& error,
-                                                                               bool damage) {
+  const auto then = [this, epoch = batch.key(),
+                     count = batch.mapped().size()](const CheckpointCopier::Outcome& outcome) {
+    const std::string& error = outcome.error;
     copying_ = false;
-    if (damage) complain({Trouble::bad_part, error});  // the next attempt loads the other copy
+    if (outcome.is_young) young_epochs_.insert(epoch);
+    if (outcome.is_damaged) complain({Trouble::bad_part, error});  // the next attempt loads the other copy
     copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
     if (error.empty()) copied_[epoch] += count;
     if (!error.empty()) {
@@ -109,6 +150,7 @@ void Attempt::copy_parts() {
 void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
   if (error.empty()) {
     mark_safe(checkpoint_, epoch, position_);
+    young_epochs_.erase(young_epochs_.begin(), young_epochs_.lower_bound(epoch));
     checkpoint_.note.clear();
   } else if (epoch > signal_.abandoned_epoch) {
     checkpoint_.failed_epoch = std::max(checkpoint_.failed_epoch, epoch);
@@ -119,7 +161,7 @@ void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
 }
 
 bool Attempt::salvage(const Checkpoint& restore, const Action& then) {
-  if (restore.token != order_.token || restore != signal_.committed || signal_.finishing || spoiled())
+  if (restore.token != order_.token || restore != signal_.newest_cut() || signal_.finishing || spoiled())
     return false;
   salvage_ = {.then = lifetime_.bind(then)};
   for (const Domain& domain : domains_) {
@@ -136,7 +178,7 @@ void Attempt::on_salvaged(const Domain& domain, const Json& message) {
   if (salvage_->awaited.erase(domain.slot.domain) == 0) return;
   if (!message.at("files").empty()) {
     salvage_->parts.push_back(part_of(domain, message));
-    salvage_->parts.back().base_epoch = signal_.committed.epoch;
+    salvage_->parts.back().base_epoch = signal_.newest_cut().epoch;
   }
   if (salvage_->awaited.empty()) keep_salvage();
 }

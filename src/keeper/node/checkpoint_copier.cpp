@@ -3,172 +3,234 @@
 #include <algorithm>
 #include <future>
 
-#include "keeper/node/file_streams.hpp"
+#include "keeper/node/partner.hpp"
 
 namespace troth::keeper {
 
 using Purpose = FileStreams::Purpose;
 
-struct CheckpointCopier::State {
-  // Less than this is sent with its parts, which saves a connection.
-  static constexpr std::uint64_t least_streamed_bytes = std::uint64_t{4} << 20;
+struct CheckpointCopier::State : std::enable_shared_from_this<State> {
+  using Parts = std::vector<SavedPart>;
+  using Partners = std::vector<std::shared_ptr<Partner>>;
+
+  // A cut waits for less than this.
+  static constexpr std::uint64_t least_repair_bytes = std::uint64_t{1} << 20;
+
+  State(Machine& its_machine, Charge its_charge) : machine(its_machine), charge(std::move(its_charge)) {}
 
   Machine& machine;
-  std::string job;
-  std::string token;
-  Names partners;  // only the queue's thread changes it, and under the mutex
-  std::size_t wanted;
-
-  std::map<std::uint32_t, FileSizes> synced;  // the files of each domain's last part
-  std::map<std::string, std::string> hashes;  // of files that went ahead of parts which are yet to come
-  std::map<std::string, std::pair<std::shared_ptr<Connection>, Instant>> lingering;  // by address
-
-  std::mutex mutex;
-  std::weak_ptr<Connection> current;
-  std::map<std::string, std::shared_ptr<FileStreams>> streams;  // by address
-  std::optional<Names> only;  // the partners that are still wanted, if those can change
-  bool cancelled = false;
+  const Charge charge;
   const std::shared_ptr<CopyPace> pace = std::make_shared<CopyPace>();
 
-  // Requires: the mutex. Once that is released, use_partners() may drop them.
-  std::shared_ptr<FileStreams> streams_to(const std::string& address) {
-    std::shared_ptr<FileStreams>& found = streams[address];
-    if (!found) found = std::make_shared<FileStreams>(machine, job, token, address, pace);
-    return found;
+  std::mutex turn;                            // held while parts are secured, and guards these four
+  std::map<std::uint32_t, FileSizes> synced;  // the files of each domain's last part
+  std::map<std::string, std::string> hashes;  // of files that went ahead of parts which are yet to come
+  FileSizes inherited;
+  Parts gathered;  // of a cut that some domain has yet to save
+
+  std::mutex mutex;  // guards the rest, and is never held for long
+  Partners partners;
+  std::size_t wanted = charge.wanted;
+  std::map<std::shared_ptr<Partner>, bool> repairs;  // whether it is still behind; none has a second
+  Parts committed;
+  Parts latest;  // one cut's, whole
+
+  // Requires: the mutex.
+  [[nodiscard]] bool is_behind(const std::shared_ptr<Partner>& partner) const {
+    return repairs.contains(partner) && repairs.at(partner);
   }
 
-  void secure(std::vector<SavedPart> parts) {
+  void use_partners(const Names& addresses) {
+    Partners before = std::exchange(partners, {});
+    for (const std::string& address : addresses) {
+      const auto old = std::ranges::find(before, address, &Partner::address);
+      partners.push_back(old != before.end()
+                             ? *old
+                             : std::make_shared<Partner>(machine, charge.job, charge.token, address, pace));
+      std::erase(before, partners.back());
+    }
+    for (const std::shared_ptr<Partner>& partner : before) partner->cancel();
+  }
+
+  void inherit(const Parts& of_checkpoint, const Parts& loaded) {
+    {
+      const std::lock_guard lock(mutex);
+      committed = of_checkpoint;
+      latest = loaded;
+    }
+    Parts all = of_checkpoint;
+    const bool are_same = !all.empty() && !loaded.empty() &&
+                          all.front().is_of({.epoch = loaded.front().epoch, .token = loaded.front().token});
+    if (!are_same) all.insert(all.end(), loaded.begin(), loaded.end());
+    if (all.empty()) return;
+    for (const SavedPart& part : all) inherited.insert(part.files.begin(), part.files.end());
+    const std::future<void> on_disk = std::async(
+        std::launch::async, [&] { run_logged([&] { machine.checkpoints.sync(charge.job, all); }); });
+    (void)copy(of_checkpoint);
+    if (!are_same) (void)copy(loaded);
+  }
+
+  // Returns whether they are young.
+  bool secure(Parts parts) {
     CheckpointStore& store = machine.checkpoints;
+    const std::string& job = charge.job;
     FileSizes known;
     for (const auto& [domain, files] : synced) known.insert(files.begin(), files.end());
     std::future<void> files_on_disk =
         std::async(std::launch::async, [&, parts] { store.sync_files(job, parts, known); });
-    if (parts.front().token == token) {
-      use_hashes_of_streams(parts);
-      store.measure(job, parts);
-    }
-    store.add(job, token, parts);
+    use_hashes_of_streams(parts);
+    store.measure(job, parts);
+    store.add(job, charge.token, parts);
     std::future<void> indexes_on_disk = std::async(std::launch::async, [&] {
       store.sync_indexes(job, parts);
       if (synced.empty()) store.sync_folders(job);
     });
-    copy(parts);
+    gather(parts);
+    const bool is_young = !copy(parts);
     files_on_disk.get();
     indexes_on_disk.get();
     for (const SavedPart& part : parts) synced[part.domain] = part.files;
+    return is_young;
+  }
+
+  void gather(const Parts& parts) {
+    if (!gathered.empty() && gathered.front().epoch != parts.front().epoch) gathered.clear();
+    gathered.insert(gathered.end(), parts.begin(), parts.end());
+    const std::lock_guard lock(mutex);
+    if (gathered.size() == charge.domains) latest = std::exchange(gathered, {});
   }
 
   // So that a file is read only once.
-  void use_hashes_of_streams(std::vector<SavedPart>& parts) {
+  void use_hashes_of_streams(Parts& parts) {
     std::unique_lock lock(mutex);
-    const auto all = streams;
+    Partners in_step = partners;
+    std::erase_if(in_step, std::bind_front(&State::is_behind, this));
     lock.unlock();
-    for (const auto& [address, each] : all) hashes.merge(each->take_hashes());
+    for (const std::shared_ptr<Partner>& partner : in_step) hashes.merge(partner->streams().take_hashes());
     for (SavedPart& part : parts) {
       for (const auto& [name, bytes] : part.files) part.hashes.insert(hashes.extract(name));
     }
   }
 
-  void copy(const std::vector<SavedPart>& parts) {
-    std::size_t made = 0;
+  // Returns false if a partner is left out, being behind.
+  bool copy(const Parts& parts) {
+    if (parts.empty()) return true;
+    std::unique_lock lock(mutex);
+    const Partners all = partners;
+    const std::size_t most = wanted;
+    lock.unlock();
+    std::size_t taken = 0;
+    bool is_copied = true;
     std::string refusal;
-    for (std::size_t next = 0; next < partners.size() && made < wanted; ++next) {
+    for (auto next = all.begin(); next != all.end() && taken < most; ++next) {
       try {
-        send(partners[next], parts);
+        is_copied = send(*next, parts) && is_copied;
         // Stay with this one, which has the files that later parts reuse.
-        const std::lock_guard lock(mutex);
-        std::swap(partners[made++], partners[next]);
+        const std::lock_guard held(mutex);
+        if (const auto own = std::ranges::find(partners, *next);
+            own != partners.end() && taken < partners.size())
+          std::swap(partners[taken], *own);
+        ++taken;
       } catch (const std::system_error&) {
         throw;  // this machine's own trouble, such as a part that was abandoned and deleted meanwhile
       } catch (const std::exception& error) {
         refusal = error.what();
       }
     }
-    if (made == 0 && wanted != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
+    if (taken == 0 && most != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
+    return is_copied;
   }
 
-  // Damage on the way breaks the connection. The next one carries only the files that have not arrived.
-  void send(const std::string& address, const std::vector<SavedPart>& parts) {
-    for (int tries_left = 4;;) {
+  bool send(const std::shared_ptr<Partner>& partner, const Parts& parts) {
+    std::unique_lock lock(mutex);
+    if (is_behind(partner)) return false;
+    const bool may_fall_behind = charge.on_caught_up && !repairs.contains(partner);
+    lock.unlock();
+    const auto needs_repair = [&](FileSizes lacking) {
+      std::erase_if(lacking, [this](const auto& file) { return !inherited.contains(file.first); });
+      return may_fall_behind && total_bytes(lacking) >= least_repair_bytes;
+    };
+    if (partner->send(parts, needs_repair)) return true;
+    // Before a young cut lets it delete the files that it has already.
+    (void)partner->hold(files_to_hold());
+    lock.lock();
+    in_background([self = shared_from_this(), partner] { self->repair(partner); });
+    repairs[partner] = true;
+    return false;
+  }
+
+  SavedPart files_to_hold() {
+    SavedPart piece{.attempt = charge.attempt, .machine = machine.self.name};
+    const std::lock_guard lock(mutex);
+    for (const Parts* const parts : {&committed, &latest}) {
+      for (const SavedPart& part : *parts) piece.files.insert(part.files.begin(), part.files.end());
+    }
+    return piece;
+  }
+
+  void repair(const std::shared_ptr<Partner>& partner) {
+    std::unique_lock lock(mutex);
+    Parts unsent = committed;
+    lock.unlock();
+    try {
+      if (!unsent.empty()) partner->send(unsent);
+      unsent.clear();
+      for (std::uint64_t most = UINT64_MAX;;) {
+        SavedPart piece = files_to_hold();
+        piece.files = partner->hold(piece);
+        const std::uint64_t bytes = total_bytes(piece.files);
+        if (bytes < least_repair_bytes || bytes > std::exchange(most, bytes / 4 * 3)) break;
+        partner->streams().add(piece, Purpose::repair);
+        partner->streams().wait();
+      }
+    } catch (const std::exception&) {
+      (void)0;  // if the trouble lasts, copy() meets it too, and turns to another partner
+    }
+    const std::lock_guard held(turn);
+    lock.lock();
+    repairs[partner] = false;
+    const Parts last = latest;
+    lock.unlock();
+    for (const Parts& parts : {unsent, last, gathered}) {
       try {
-        return send_once(address, parts);
-      } catch (const NetworkError& error) {
-        if (--tries_left == 0 || error.cause() != NetworkError::Cause::closed) throw;
+        if (copy(parts) && !parts.empty() && parts.front().token == charge.token)
+          charge.on_caught_up(parts.front().epoch);
+      } catch (const std::exception&) {
+        continue;  // the next cut will say what is wrong
       }
     }
   }
-
-  void send_once(const std::string& address, const std::vector<SavedPart>& parts) {
-    std::unique_lock lock(mutex);
-    require_wanted(address);
-    const std::shared_ptr<FileStreams> ahead = streams_to(address);
-    lock.unlock();
-    ahead->wait();
-    std::shared_ptr<Connection> partner = connect(address);
-    FileSizes lacking = CheckpointStore::offer(*partner, job, token, parts);
-    if (total_bytes(lacking) >= least_streamed_bytes) {
-      partner.reset();
-      ahead->add({.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
-                 parts.front().token != token ? Purpose::repair : Purpose::further_copy);
-      ahead->wait();
-      partner = connect(address);
-      lacking = CheckpointStore::offer(*partner, job, token, parts);
-    }
-    partner->pace(pace->of(total_bytes(lacking)));
-    machine.checkpoints.send_offered(*partner, job, lacking);
-    lingering[address] = {partner, now() + stream_linger};
-  }
-
-  std::shared_ptr<Connection> connect(const std::string& address) {
-    std::unique_lock lock(mutex);
-    require_wanted(address);
-    lock.unlock();
-    auto [partner, until] = std::exchange(lingering[address], {});
-    if (!partner || now() > until) partner = std::make_shared<Connection>(machine.tls, address);
-    partner->set_timeout(bulk_timeout);
-    partner->watch_path();
-    lock.lock();
-    require_wanted(address);
-    current = partner;
-    return partner;
-  }
-
-  // Requires: the mutex.
-  void require_wanted(const std::string& address) const {
-    if (cancelled) throw std::system_error(std::make_error_code(std::errc::operation_canceled));
-    if (only && std::ranges::count(*only, address) == 0) throw std::runtime_error("its partner has changed");
-  }
 };
 
-CheckpointCopier::CheckpointCopier(Machine& machine, std::string job, std::string token, Names partners,
-                                   std::size_t wanted)
-    : state_(new State{machine, std::move(job), std::move(token), std::move(partners), wanted}) {}
+CheckpointCopier::CheckpointCopier(Machine& machine, Charge charge)
+    : state_(std::make_shared<State>(machine, std::move(charge))) {
+  state_->use_partners(state_->charge.partners);
+}
 
 CheckpointCopier::~CheckpointCopier() {
   const std::lock_guard lock(state_->mutex);
-  state_->cancelled = true;
-  if (const auto connection = state_->current.lock()) connection->interrupt();
-  for (const auto& [address, streams] : state_->streams) streams->cancel();
+  state_->use_partners({});
 }
 
-void CheckpointCopier::use_partners(Names partners) {
+void CheckpointCopier::use_partners(const Names& partners) {
   const std::lock_guard lock(state_->mutex);
-  const auto dropped = std::erase_if(state_->streams, [&](const auto& entry) {
-    const bool stays = std::ranges::count(partners, entry.first) > 0;
-    if (!stays) entry.second->cancel();
-    return !stays;
-  });
-  if (const auto connection = state_->current.lock(); connection && dropped != 0) connection->interrupt();
-  state_->only = partners;
-  queue_.post([state = state_, partners = std::move(partners)] {
-    const std::lock_guard held(state->mutex);
-    state->wanted = partners.size();
-    state->partners = partners;
+  state_->use_partners(partners);
+  state_->wanted = partners.size();
+}
+
+void CheckpointCopier::inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded) {
+  queue_.post([state = state_, committed = std::move(committed), loaded = std::move(loaded)] {
+    const std::lock_guard held(state->turn);
+    try {
+      state->inherit(committed, loaded);
+    } catch (const std::exception&) {
+      return;  // the first cut will say what is wrong
+    }
   });
 }
 
 void CheckpointCopier::begin(const SavedPart& piece) {
-  disk_queue_.post([&store = state_->machine.checkpoints, job = state_->job, files = piece.files] {
+  disk_queue_.post([&store = state_->machine.checkpoints, job = state_->charge.job, files = piece.files] {
     try {
       for (const auto& [name, bytes] : files) store.begin_sync(job, name);
     } catch (const std::system_error&) {
@@ -176,20 +238,22 @@ void CheckpointCopier::begin(const SavedPart& piece) {
     }
   });
   const std::lock_guard lock(state_->mutex);
-  for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next)
-    state_->streams_to(state_->partners[next])
-        ->add(piece, next == 0 ? Purpose::first_copy : Purpose::further_copy);
+  Purpose purpose = Purpose::first_copy;
+  for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next) {
+    if (const std::shared_ptr<Partner>& partner = state_->partners[next]; !state_->is_behind(partner))
+      partner->streams().add(piece, std::exchange(purpose, Purpose::further_copy));
+  }
 }
 
 void CheckpointCopier::hurry(bool hurries) { state_->pace->hurries = hurries; }
 
-void CheckpointCopier::secure(std::vector<SavedPart> parts, Then then) {
+void CheckpointCopier::secure(std::vector<SavedPart> parts, std::function<void(Outcome)> then) {
   queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {
+    const std::lock_guard held(state->turn);
     try {
-      state->secure(parts);
-      then("", false);
+      then({.is_young = state->secure(parts)});
     } catch (const std::exception& error) {
-      then(error.what(), dynamic_cast<const DamagedFile*>(&error) != nullptr);
+      then({error.what(), dynamic_cast<const DamagedFile*>(&error) != nullptr});
     }
   });
 }

@@ -66,6 +66,13 @@ void FileStreams::cancel() {
   changed_.notify_all();
 }
 
+// Young cuts go on during a repair, and the files that they no longer need are deleted.
+bool FileStreams::is_gone(const SavedPart& piece, Purpose purpose) const {
+  std::error_code ignored;
+  return purpose == Purpose::repair &&
+         !fs::exists(machine_.checkpoints.files_of(job_) / piece.files.begin()->first, ignored);
+}
+
 void FileStreams::serve() {
   std::shared_ptr<Connection> partner;
   std::unique_lock lock(mutex_);
@@ -87,6 +94,7 @@ void FileStreams::serve() {
       sent = false;  // the part's own copy will meet the same trouble, if it lasts
     }
     if (!sent) partner.reset();
+    sent = sent || is_gone(piece, purpose);
     lock.lock();
     --sending_;
     unsent_bytes_ -= total_bytes(piece.files);
@@ -99,6 +107,7 @@ void FileStreams::serve() {
 }
 
 void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& piece, Purpose purpose) {
+  if (is_gone(piece, purpose)) return;
   const bool is_new = !partner || !partner->is_open();
   if (is_new) partner = std::make_shared<Connection>(machine_.tls, address_);
   std::unique_lock lock(mutex_);

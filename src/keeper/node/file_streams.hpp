@@ -53,6 +53,7 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
   [[nodiscard]] std::size_t streams_wanted() const;
   void start_streams();
   void drop_queue();
+  [[nodiscard]] bool is_gone(const SavedPart& piece, Purpose purpose) const;
   void serve();
   void send(std::shared_ptr<Connection>& partner, const SavedPart& piece, Purpose purpose);
 

@@ -18,8 +18,9 @@ struct Prepared {
   std::shared_ptr<InputServer> input_server;  // if there are any
   JobInput input;
   std::vector<Listener> listeners;  // one for each domain
-  std::vector<SavedPart> parts;     // of the checkpoint to restore, held here
+  std::vector<SavedPart> parts;     // of the cuts that may be restored, held here
   std::vector<SavedPart> salvaged;  // newer versions of some of them
+  Names senders;                    // as in the Share
   std::shared_ptr<OutputCapture> output;
   std::uint64_t trace_bytes = 0;  // for each domain
   Names segments;                 // the hashes of those that it has put in the cache

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/plant.hpp"
 #include "base/seconds.hpp"
 #include "control/policy.hpp"
 
@@ -12,7 +13,8 @@ Demand demand_to_grow() {
   return {.reason = stopped_to_grow,
           .delay = std::chrono::seconds(2),
           .patience = FinalCut::longest_patience / 3,
-          .forced = false};
+          .forced = false,
+          .keeps_machines = true};
 }
 
 Demand demand_for(Leave leave, std::string reason) {
@@ -23,15 +25,47 @@ Demand demand_for(Leave leave, std::string reason) {
   return demand;
 }
 
+void record_cut(JobRecord& record, const Checkpoint& cut, bool is_young) {
+  if (!is_young || planted<"young-cut-committed">) {
+    record.checkpoint = cut;
+    record.young = {};
+    ++record.checkpoints;
+    return;
+  }
+  if (record.young.cut.attempt == 0)
+    record.young = {{}, record.checkpoint_seconds, record.checkpoint_at, record.checkpoint_effort};
+  record.young.cut = cut;
+  ++record.young_cuts;
+}
+
+void drop_young_cut(JobRecord& record) {
+  if (record.young.cut.attempt == 0 || planted<"bad-young-cut-kept">) return;
+  const YoungCut young = std::exchange(record.young, {});
+  record.checkpoint_seconds = young.committed_seconds;
+  record.checkpoint_at = young.committed_at;
+  record.checkpoint_effort = young.committed_effort;
+}
+
+void drop_checkpoint(JobRecord& record) {
+  record.checkpoint = {};
+  record.young = {};
+  record.checkpoint_seconds = 0;
+}
+
 bool Cuts::is_safe(const Tally& tally, std::size_t machines) const {
-  return tally.epoch > settled_epoch_ && all_safe(tally, machines);
+  return (tally.epoch > settled_epoch_ || promotes(tally)) &&
+         (all_safe(tally, machines) ||
+          (planted<"young-cut-unaudited"> && tally.is_young && all_safe(tally, machines - 1)));
 }
 
 // A checkpoint passes running tasks, so by itself it shows nothing. But work that rests, as for a message,
 // has nothing to get past.
 bool Cuts::commit(const Tally& tally, Instant now) {
+  const bool is_promoted = promotes(tally);
+  young_epoch_ = tally.is_young ? std::optional(tally.epoch) : std::nullopt;
+  if (!tally.is_young) saved_at_ = now;
+  if (is_promoted) return false;
   settled_epoch_ = tally.epoch;
-  saved_at_ = now;
   const std::optional<std::uint64_t> before = std::exchange(tasks_at_commit_, tally.tasks);
   const bool rests = before && tally.passing_epoch != tally.epoch && tally.ready == tally.groups.ready;
   return tally.tasks != before.value_or(0) || rests;
@@ -54,7 +88,9 @@ Cuts::Outcome Cuts::give_way(const std::optional<Demand>& demand, FinalCut::Fact
 }
 
 Cuts::Outcome Cuts::give_way_at_commit(const std::optional<Demand>& demand, std::int64_t epoch,
-                                       const Tally& tally) const {
+                                       const Tally& tally, bool is_young) const {
+  if (is_young && demand && !demand->keeps_machines && !planted<"young-cut-ends-a-hold">)
+    return Outcome::goes_on;
   const bool passed_task = tally.passing_epoch == epoch;
   if (!demand || !final_cut_.ends_with(epoch, tally.final_epoch) || (passed_task && demand->awaits_tasks))
     return Outcome::goes_on;

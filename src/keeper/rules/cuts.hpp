@@ -1,5 +1,9 @@
 // The checkpoints of one attempt, be it a job's or a group's: which are committed, and with which it gives
 // way. Nothing here touches a clock.
+//
+// A job's cut is *young* if some machine has left out a partner that still lacks its older files. The catalog
+// names it beside the checkpoint, and the next cut may begin. It is *promoted* to be the checkpoint if its
+// copies are made before a newer cut is heard of. See journal/young-cuts.md.
 #pragma once
 
 #include "control/records.hpp"
@@ -13,16 +17,26 @@ inline constexpr const char* stopped_to_grow = "more machines can join";
 // That of a notice has no deadline, which only the coordinator knows.
 [[nodiscard]] Demand demand_for(Leave leave, std::string reason = "");
 
+// Enters a cut in the record, all but its figures, which are to follow. So those of a checkpoint that is
+// overtaken by a young cut are set aside.
+void record_cut(JobRecord& record, const Checkpoint& cut, bool is_young);
+// The job is to go back to its checkpoint, or to its root.
+void drop_young_cut(JobRecord& record);
+void drop_checkpoint(JobRecord& record);
+
 class Cuts {
  public:
   explicit Cuts(Instant began = {}, std::int64_t settled_epoch = -1)
       : saved_at_(began), settled_epoch_(settled_epoch) {}
 
-  // These two speak of a cut that is neither committed nor abandoned.
+  // These two speak of a cut that is neither recorded nor abandoned, or is ready to be promoted.
   [[nodiscard]] bool has_failed(const Tally& tally) const { return tally.failed_epoch > settled_epoch_; }
   [[nodiscard]] bool is_safe(const Tally& tally, std::size_t machines) const;
   void abandon(std::int64_t epoch, Signal& signal) { signal.abandoned_epoch = settled_epoch_ = epoch; }
-  // Returns whether it shows that the work gets past whatever has stopped it before.
+  [[nodiscard]] bool promotes(const Tally& tally) const {
+    return tally.epoch == young_epoch_ && !tally.is_young;
+  }
+  // For a young cut too. Returns whether it shows that the work gets past whatever has stopped it before.
   [[nodiscard]] bool commit(const Tally& tally, Instant now);
 
   // Whether the latest cut began during the present pause.
@@ -37,11 +51,12 @@ class Cuts {
   // Pauses the attempt through `signal`. Of the `facts`, it knows those about checkpoints itself.
   [[nodiscard]] Outcome give_way(const std::optional<Demand>& demand, FinalCut::Facts facts, Signal& signal);
   [[nodiscard]] Outcome give_way_at_commit(const std::optional<Demand>& demand, std::int64_t epoch,
-                                           const Tally& tally) const;
+                                           const Tally& tally, bool is_young = false) const;
 
  private:
   Instant saved_at_;
   std::int64_t settled_epoch_;
+  std::optional<std::int64_t> young_epoch_;
   std::optional<std::uint64_t> tasks_at_commit_;
   FinalCut final_cut_;
 };

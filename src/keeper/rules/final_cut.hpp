@@ -18,7 +18,8 @@ struct Demand {
   Duration delay{};                  // for which it must stand before anything is done
   std::optional<Duration> patience;  // by default, for as long as the work that is at stake took
   bool forced = true;
-  bool awaits_tasks = false;  // a cut that passed a running task will not do
+  bool awaits_tasks = false;    // a cut that passed a running task will not do
+  bool keeps_machines = false;  // so a young cut will do
 };
 
 class FinalCut {
@@ -30,7 +31,7 @@ class FinalCut {
     bool has_worked = false;  // it has run tasks, or may have
     bool saves = true;
     Duration at_stake{};             // since its last checkpoint
-    std::int64_t settled_epoch = 0;  // the last that was committed or abandoned
+    std::int64_t settled_epoch = 0;  // the last that was recorded or abandoned
   };
   enum class Step { go_on, pause, stop };
 

@@ -32,9 +32,10 @@ void History::begin(std::uint32_t attempt, std::uint32_t machines, double at) {
   entries_.push_back(std::move(entry));
 }
 
-void History::note_origin(std::uint32_t number, double committed_at) {
-  if (lacks("checkpoint"))
-    entries_.back().update({{"checkpoint", number}, {"checkpoint_at", moment(committed_at)}});
+void History::note_origin(std::uint32_t number, double committed_at, bool is_young) {
+  if (!lacks("checkpoint")) return;
+  entries_.back().update({{"checkpoint", number}, {"checkpoint_at", moment(committed_at)}});
+  if (is_young) entries_.back()["young_cut"] = true;
 }
 
 void History::note_running(std::uint64_t restored_tasks, double at) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/plant.hpp"
 #include "control/policy.hpp"
 #include "keeper/rules/spreading.hpp"
 
@@ -10,7 +11,7 @@ namespace troth::keeper {
 namespace {
 
 std::vector<Spread> spreads_for(const Layout& layout, const Names& saved_by,
-                                const std::vector<PreparedMachine>& machines) {
+                                const std::vector<PreparedMachine>& machines, HeldParts Share::*cut) {
   std::vector<PartLoad> parts;
   for (const launch::Part& part : layout.restore)
     parts.push_back({.domain = part.domain, .adopted = saved_by[parts.size()].empty()});
@@ -18,53 +19,100 @@ std::vector<Spread> spreads_for(const Layout& layout, const Names& saved_by,
   for (const PreparedMachine& machine : machines) {
     const Share& share = *machine.share;
     budgets.insert(budgets.end(), share.domains.size(), share.domain_memory_bytes);
-    for (std::size_t index = 0; index < share.part_bytes.size(); ++index) {
-      const std::uint32_t part = share.parts.at(index).domain;
-      if (part < parts.size()) parts[part].bytes = std::max(parts[part].bytes, share.part_bytes[index]);
+    const HeldParts& held = share.*cut;
+    for (std::size_t index = 0; index < held.bytes.size(); ++index) {
+      const std::uint32_t part = held.parts.at(index).domain;
+      if (part < parts.size()) parts[part].bytes = std::max(parts[part].bytes, held.bytes[index]);
     }
   }
   return spread_parts(parts, budgets);
 }
 
-Partners previous_partners(const std::vector<PreparedMachine>& machines) {
-  const auto count = static_cast<std::uint32_t>(machines.size());
-  std::multimap<std::uint32_t, std::uint32_t> holders;
-  for (std::uint32_t position = 0; position < count; ++position) {
-    for (const launch::Part& part : machines[position].share->parts) holders.emplace(part.domain, position);
-  }
-  Partners partners(count);
-  for (std::uint32_t position = 0; position < count; ++position) {
-    const std::vector<std::uint32_t>& own = machines[position].share->own_parts;
-    if (own.empty()) continue;
-    for (auto [holder, end] = holders.equal_range(own.front()); holder != end; ++holder) {
-      if (holder->second != position) partners[position].push_back(holder->second);
+// Returns false if a part has no copy on a machine that works.
+bool restore(Layout& layout, std::uint32_t parts, const std::vector<PreparedMachine>& machines,
+             HeldParts Share::*cut) {
+  Names saved_by(parts);
+  std::map<std::string, std::vector<launch::Part>> held;
+  for (const auto& [name, failure_domain, share] : machines) {
+    if (share->domains.empty()) continue;
+    held[name] = (share->*cut).parts;
+    if (planted<"young-cut-mended-from-commit">)
+      std::ranges::copy(share->committed.parts, std::back_inserter(held[name]));
+    for (const std::uint32_t part : (share->*cut).own) {
+      if (part < parts) saved_by[part] = name;
     }
   }
+  auto assigned = assign_parts(parts, saved_by, layout.domains, held);
+  if (!assigned) return false;
+  layout.restore = std::move(*assigned);
+  layout.spreads = spreads_for(layout, saved_by, machines, cut);
+  return true;
+}
+
+using Holders = std::multimap<std::uint32_t, std::uint32_t>;  // positions, by part
+
+Holders holders_of(const std::vector<PreparedMachine>& machines, HeldParts Share::*cut) {
+  Holders holders;
+  for (std::uint32_t position = 0; position < machines.size(); ++position) {
+    for (const launch::Part& part : (machines[position].share->*cut).parts)
+      holders.emplace(part.domain, position);
+  }
+  return holders;
+}
+
+// For each machine, those that have its latest files come first.
+Partners previous_partners(const std::vector<PreparedMachine>& machines) {
+  Partners partners(machines.size());
+  const auto add = [&](std::uint32_t machine, std::uint32_t partner) {
+    if (partner != machine && std::ranges::count(partners[machine], partner) == 0)
+      partners[machine].push_back(partner);
+  };
+  const auto add_holders = [&](HeldParts Share::*cut) {
+    const Holders holders = holders_of(machines, cut);
+    for (std::uint32_t position = 0; position < machines.size(); ++position) {
+      const std::vector<std::uint32_t>& own = (machines[position].share->*cut).own;
+      if (own.empty()) continue;
+      for (auto [holder, end] = holders.equal_range(own.front()); holder != end; ++holder)
+        add(position, holder->second);
+    }
+  };
+  add_holders(&Share::young);
+  for (std::uint32_t position = 0; position < machines.size(); ++position) {
+    for (const std::string& name : machines[position].share->senders) {
+      if (const auto sender = std::ranges::find(machines, name, &PreparedMachine::name);
+          sender != machines.end())
+        add(static_cast<std::uint32_t>(sender - machines.begin()), position);
+    }
+  }
+  add_holders(&Share::committed);
   return partners;
+}
+
+// Of several holders it is the first, which works unless none does.
+void list_repairs(Layout& layout, std::uint32_t parts, const std::vector<PreparedMachine>& machines) {
+  const Holders holders = holders_of(machines, &Share::committed);
+  for (std::uint32_t part = 0; part < parts && !planted<"commit-left-unrepaired">; ++part) {
+    if (const std::size_t count = holders.count(part); count > 0 && count <= partners_wanted(machines.size()))
+      layout.repairs.emplace_back(*holders.lower_bound(part));
+  }
 }
 
 }  // namespace
 
 Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                   const std::vector<PreparedMachine>& machines) {
+                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts) {
   Layout layout{.attempt = attempt, .key = std::move(key)};
   Names names;
   Names failure_domains;
-  Names saved_by(parts);
-  std::map<std::string, std::vector<launch::Part>> held;
   for (const auto& [name, failure_domain, share] : machines) {
     names.push_back(name);
     failure_domains.push_back(failure_domain);
     layout.domains.insert(layout.domains.end(), share->domains.begin(), share->domains.end());
-    if (share->domains.empty()) continue;
-    held[name] = share->parts;
-    for (const std::uint32_t part : share->own_parts) {
-      if (part < parts) saved_by[part] = name;
-    }
   }
-  if (auto assigned = assign_parts(parts, saved_by, layout.domains, held))
-    layout.restore = std::move(*assigned);
-  layout.spreads = spreads_for(layout, saved_by, machines);
+  layout.is_from_young = young_parts > 0 && !planted<"young-cut-ignored"> &&
+                         restore(layout, young_parts, machines, &Share::young);
+  layout.is_from_young ? list_repairs(layout, parts, machines)
+                       : (void)restore(layout, parts, machines, &Share::committed);
   layout.partners = choose_partners(names, previous_partners(machines), failure_domains);
   return layout;
 }

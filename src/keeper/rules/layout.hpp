@@ -11,9 +11,10 @@ struct PreparedMachine {
   const Share* share;  // with no domains, if it only holds copies
 };
 
-// `machines` are in the order's order, and `parts` is of the checkpoint. Restores nothing if a part has no
-// copy on a machine that works.
+// `machines` are in the order's order, and `parts` is of the checkpoint. It restores the young cut if each of
+// its `young_parts` has a copy on a machine that works, or else the checkpoint if that is so whole, or else
+// nothing.
 [[nodiscard]] Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                                 const std::vector<PreparedMachine>& machines);
+                                 const std::vector<PreparedMachine>& machines, std::uint32_t young_parts = 0);
 
 }  // namespace troth::keeper

@@ -63,13 +63,17 @@ Json pack_layout(const Layout& layout) {
           {"loaders", loaders},
           {"first_manifest", layout.restore.empty() ? "" : layout.restore.front().manifest},
           {"partners", steps_of(layout.partners)},
-          {"spreads", layout.spreads}};
+          {"spreads", layout.spreads},
+          {"is_from_young", layout.is_from_young},
+          {"repairs", layout.repairs}};
 }
 
 Layout unpack_layout(const Json& packed, const Order& order, const std::vector<SavedPart>& held) {
   Layout layout{.attempt = packed.at("attempt"), .key = packed.at("key")};
   layout.partners = partners_from(packed.at("partners"));
   packed.at("spreads").get_to(layout.spreads);
+  packed.at("is_from_young").get_to(layout.is_from_young);
+  packed.at("repairs").get_to(layout.repairs);
   const Json& addresses = packed.at("addresses");
   std::size_t position = 0;
   for (const Stretch& stretch : packed.at("stretches").get<std::vector<Stretch>>()) {

@@ -24,6 +24,12 @@ constexpr Duration longest_wait_for_others = 3s;
 
 Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures, 7U)) - 1); }
 
+RestartPolicy::Decision go_back(const RestartPolicy::Facts& facts, const std::string& why) {
+  using enum RestartPolicy::Step;
+  if (facts.is_from_young) return {restart_from_commit, "it goes back to its last checkpoint, since " + why};
+  return {restart_from_root, "it starts from its root, since " + why};
+}
+
 }  // namespace
 
 TROTH_JSON(Complaint, from, about)
@@ -118,7 +124,7 @@ RestartPolicy::Decision RestartPolicy::on_finding(const Facts& facts) {
     case Trouble::bad_part:
       if (facts.was_given_parts) ++spoilt_moves_;
       if (verdict.subject != whole_checkpoint) return restart;
-      return {Step::restart_from_root, "it starts from its root, since " + verdict.text};
+      return go_back(facts, verdict.text);
     case Trouble::exited:
     case Trouble::stalled:
       return is_killed_in_every_run(verdict.subject) ? on_crash(facts, restart) : on_death(facts, restart);
@@ -228,7 +234,7 @@ RestartPolicy::Decision RestartPolicy::on_no_memory(const Facts& facts) {
   if (placement_.note_small_machines(facts.working, facts.fleet))
     return {Step::restart_on_more, "on smaller machines than it may have, " + text};
   if (!facts.restored) return {Step::fail, text};
-  return {Step::restart_from_root, "it starts from its root, since after a restore it ran " + text};
+  return go_back(facts, "after a restore it ran " + text);
 }
 
 }  // namespace troth::keeper

@@ -36,6 +36,7 @@ class RestartPolicy {
     bool some_started = false;
     bool all_started = false;
     bool restored = false;
+    bool is_from_young = false;  // it restored a young cut
     bool is_narrow_trunk = false;
     bool was_given_parts = false;  // of its checkpoint, by other machines
   };
@@ -44,8 +45,9 @@ class RestartPolicy {
     wait,   // for more reports
     audit,  // have the machines check their copies of the program
     restart,
-    restart_on_more,  // machines, or larger ones
-    restart_wide,     // with the trunk on all the job's machines
+    restart_on_more,      // machines, or larger ones
+    restart_wide,         // with the trunk on all the job's machines
+    restart_from_commit,  // and not from its young cut
     restart_from_root,
     ungroup,
     fail,

@@ -76,7 +76,7 @@ void Supervisor::follow(const std::string& id) {
   if (job.share && job.share->share().started) job.identity = job.share->share().identity;
   if (order->at("token") != job.token) {
     note_committed(id, order->at("restore"));
-    if (job.share) retire(id, order->at("restore"));
+    if (job.share) retire(id, order->get<Order>().newest_cut());
     if (job.salvaging) return;
     begin(job, *order);
   } else if (const Json& boots = order->at("boots");

@@ -161,9 +161,9 @@ void ProcessHost::listen(const std::vector<pid_t>& nodes, int serving_thread) {
 
 void ProcessHost::obey(const nlohmann::json& order) {
   const std::string type = order.at("type");
-  if (type == "committed" || type == "abandoned") {
+  if (type == "committed" || type == "young" || type == "abandoned") {
     threads_->with_housekeeper([&](Housekeeper& housekeeper) {
-      housekeeper.checkpoint_settled(order.at("epoch"), type == "committed");
+      housekeeper.checkpoint_settled(order.at("epoch"), type != "abandoned");
     });
   } else if (type == "outlook") {
     const CutOutlook outlook{order.at("seconds_between_losses"),

@@ -19,7 +19,7 @@ class Copier : public InScratchFolder {
 
   std::future<std::string> secure(const SavedPart& part) {
     const auto outcome = std::make_shared<std::promise<std::string>>();
-    copier.secure({part}, [outcome](const std::string& text, bool /*damage*/) { outcome->set_value(text); });
+    copier.secure({part}, [outcome](const CheckpointCopier::Outcome& end) { outcome->set_value(end.error); });
     return outcome->get_future();
   }
 
@@ -30,7 +30,7 @@ class Copier : public InScratchFolder {
                   .checkpoints = CheckpointStore(dir / "checkpoints")};
   const fs::path files = machine.checkpoints.files_of("job");
   const Listener partner = listen_on("127.0.0.1", {});
-  CheckpointCopier copier{machine, "job", "token", {Endpoint{"127.0.0.1", partner.port}.text()}, 1};
+  CheckpointCopier copier{machine, {"job", 1, "token", {Endpoint{"127.0.0.1", partner.port}.text()}}};
 };
 
 bool is_called(const Listener& listener, Timeout patience) {

@@ -42,7 +42,7 @@ CurrentAttempt::CurrentAttempt(Leadership& leadership, const Order& order, const
                                bool on_trial)
     : leadership_(leadership),
       run_(leadership.roster, order),
-      signal_{.attempt = order.attempt, .committed = order.restore},
+      signal_{.attempt = order.attempt, .committed = order.restore, .young = order.young},
       progress_(checkpoint),
       on_trial_(on_trial) {}
 
@@ -77,9 +77,12 @@ std::string CurrentAttempt::await_prepared() {
              : late + " is fetching the program, or opening the shared inputs";
 }
 
-void CurrentAttempt::lay_out(const Layout& layout, double checkpoint_seconds) {
+void CurrentAttempt::lay_out(const Layout& layout, const JobRecord& record) {
   restores_ = !layout.restore.empty();
-  if (restores_) restored_seconds_ = checkpoint_seconds;
+  is_from_young_ = layout.is_from_young;
+  signal_.young = record.young.cut;
+  progress_ = JobProgress(record.checkpoint_effort);
+  if (restores_) restored_seconds_ = record.checkpoint_seconds;
   domains_ = static_cast<std::uint32_t>(layout.domains.size());
   leadership_.tree.publish(board_key(layout_prefix, order().submission.id), pack_layout(layout));
 }
@@ -128,6 +131,7 @@ RestartPolicy::Facts CurrentAttempt::facts(std::vector<Finding> findings, const 
           .some_started = run_.count_with(&Share::started) > 0,
           .all_started = !identity_.empty(),
           .restored = restores_,
+          .is_from_young = is_from_young_ && signal_.committed == order().restore,
           .was_given_parts = was_given_parts_};
 }
 
@@ -155,30 +159,32 @@ bool CurrentAttempt::has_cut_to_commit() const {
 }
 
 bool CurrentAttempt::commit(JobRecord& record) {
-  record.checkpoint = {order().attempt, tally_.epoch, domains_, order().token};
-  record.checkpoint_working = order().working;
-  record.checkpoint_seconds = restored_seconds_ + std::chrono::duration<double>(now() - began_).count();
-  record.checkpoint_at = unix_seconds();
-  record.checkpoint_effort = progress_.total();
-  record.identity = identity_;
-  ++record.checkpoints;
+  record_cut(record, {order().attempt, tally_.epoch, domains_, order().token}, tally_.is_young);
+  if (!cuts_.promotes(tally_)) {
+    record.checkpoint_working = order().working;
+    record.checkpoint_seconds = restored_seconds_ + std::chrono::duration<double>(now() - began_).count();
+    record.checkpoint_at = unix_seconds();
+    record.checkpoint_effort = progress_.total();
+    record.identity = identity_;
+    failed_to_save_ = false;
+    // A cut begins after the last was recorded, but perhaps before later results of groups come. A paused
+    // trunk gets none.
+    groups_saved_ = groups_given_;
+    if (tally_.groups.are_all_given) groups_given_ = record.groups.done;
+    if (cuts_.is_final(tally_, signal_)) groups_saved_ = groups_given_;
+  }
+  if (!tally_.is_young) record.groups_saved = std::max(record.groups_saved, groups_saved_);
   committed_at_ = now();
-  failed_to_save_ = false;
-  const bool shows_progress = cuts_.commit(tally_, now());
-
-  // A cut begins after the last was committed, but perhaps before later results of groups come. A paused
-  // trunk gets none.
-  const std::uint64_t given_before = groups_given_;
-  if (tally_.groups.are_all_given) groups_given_ = record.groups.done;
-  record.groups_saved =
-      std::max(record.groups_saved, cuts_.is_final(tally_, signal_) ? groups_given_ : given_before);
-  return shows_progress;
+  return cuts_.commit(tally_, now());
 }
 
-void CurrentAttempt::note_recorded(const Checkpoint& checkpoint, const std::optional<Demand>& asked,
-                                   double seconds_between_losses) {
-  if (follow(cuts_.give_way_at_commit(asked, checkpoint.epoch, tally_), asked)) return;
+void CurrentAttempt::note_recorded(const Checkpoint& checkpoint, const Checkpoint& young,
+                                   const std::optional<Demand>& asked, double seconds_between_losses) {
+  const bool is_young = young.attempt != 0;
+  if (follow(cuts_.give_way_at_commit(asked, (is_young ? young : checkpoint).epoch, tally_, is_young), asked))
+    return;
   signal_.committed = checkpoint;
+  signal_.young = young;
   signal_.seconds_between_losses =
       expected_between_losses(leadership_.roster, order(), seconds_between_losses);
   publish_signal();

@@ -43,7 +43,8 @@ class CurrentAttempt {
   [[nodiscard]] const std::string& moving_problem() const { return moving_problem_; }
   // These two return what it still waits for, or "".
   [[nodiscard]] std::string await_prepared();
-  void lay_out(const Layout& layout, double checkpoint_seconds);
+  // `record` has the figures of the cut that it restores.
+  void lay_out(const Layout& layout, const JobRecord& record);
   [[nodiscard]] std::string await_started();
   void note_started(std::string identity, double seconds_between_losses);
   // Returns how many tasks it has restored, once every domain has resumed.
@@ -73,9 +74,9 @@ class CurrentAttempt {
   [[nodiscard]] bool has_cut_to_commit() const;
   // Enters that cut in `record`. Returns as Cuts::commit() does.
   [[nodiscard]] bool commit(JobRecord& record);
-  // The catalog has `checkpoint`. The attempt gives way with it, or its machines are told.
-  void note_recorded(const Checkpoint& checkpoint, const std::optional<Demand>& asked,
-                     double seconds_between_losses);
+  // The catalog has those two. The attempt gives way with the newer, or its machines are told.
+  void note_recorded(const Checkpoint& checkpoint, const Checkpoint& young,
+                     const std::optional<Demand>& asked, double seconds_between_losses);
 
   // Giving up its machines.
   [[nodiscard]] Demands& demands() { return demands_; }
@@ -119,6 +120,7 @@ class CurrentAttempt {
   Instant examined_at_;
   std::uint32_t domains_ = 0;
   bool restores_ = false;
+  bool is_from_young_ = false;
   double restored_seconds_ = 0;
   bool on_trial_;
   std::string identity_;
@@ -127,7 +129,8 @@ class CurrentAttempt {
   Cuts cuts_{began_};
   Instant committed_at_;
   bool failed_to_save_ = false;     // since its last checkpoint
-  std::uint64_t groups_given_ = 0;  // at least, by its last commit
+  std::uint64_t groups_given_ = 0;  // at least, by the time that its last cut was recorded
+  std::uint64_t groups_saved_ = 0;  // at least, in that cut
 
   Demands demands_;
   unsigned pauses_ended_ = 0;

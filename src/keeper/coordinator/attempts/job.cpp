@@ -527,6 +527,7 @@ Json Job::summary() const {
                {"error", saved_.error},
                {"attempts", saved_.attempts - saved_.narrowings},
                {"checkpoints", saved_.checkpoints},
+               {"young_cuts", saved_.young_cuts},
                {"messages", count_letters(false)},
                {"emitted_files", count_letters(true)},
                {"submitted_at", saved_.submitted_at},

@@ -72,6 +72,7 @@ Order Job::whole_order() const {
           .narrowings = saved_.narrowings,
           .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
+          .young = record_.young.cut,
           .is_trunk = allows_groups(),
           .moment = leadership_.ledger.moment()};
 }
@@ -192,9 +193,11 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
     case Step::restart_wide:
       crew_.widen_trunk();
       break;
+    case Step::restart_from_commit:
+      drop_young_cut(record_);
+      break;
     case Step::restart_from_root:
-      record_.checkpoint = {};
-      record_.checkpoint_seconds = 0;
+      drop_checkpoint(record_);
       break;
     case Step::restart:
       if (!lost.empty() || !decision.sits_out.empty()) note_wasted_start();
@@ -231,14 +234,16 @@ void Job::lay_out() {
   if (awaits_earlier_nodes()) return;
   Layout layout = run.lay_out(security::random_hex(32));
   if (current_->is_on_trial()) {
-    layout.restore.clear();
-    layout.spreads.clear();
+    layout = {
+        .attempt = layout.attempt, .key = layout.key, .domains = layout.domains, .partners = layout.partners};
   } else if (layout.restore.empty() && run.order().restore.attempt > 0 && awaits_checkpoint()) {
     return;
   }
-  layout.restore.empty() ? history().note_origin(0, 0)
-                         : history().note_origin(record_.checkpoints, record_.checkpoint_at);
-  current_->lay_out(layout, record_.checkpoint_seconds);
+  if (!layout.restore.empty() && !layout.is_from_young) drop_young_cut(record_);
+  layout.restore.empty()
+      ? history().note_origin(0, 0)
+      : history().note_origin(record_.checkpoints, record_.checkpoint_at, layout.is_from_young);
+  current_->lay_out(layout, record_);
 }
 
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
@@ -308,7 +313,7 @@ bool Job::check_identities() {
         return false;
       }
       // The checkpoint came from an earlier cluster, whose machines were of another kind.
-      record_.checkpoint = {};
+      drop_checkpoint(record_);
       record_.identity.clear();
       placement_.forget_refusals();
       stop("the job starts from its root, since " + stranger);
@@ -360,7 +365,14 @@ void Job::settle_checkpoint() {
     current_->abandon_cut(current_->tally().failed_epoch);
   }
   if (!current_->has_cut_to_commit() || spares_checkpoint()) return;
-  record_holders(order.machines);
+  // Beside a young cut, the checkpoint may lie on machines that have left the job.
+  Names holders = order.machines;
+  if (current_->tally().is_young) {
+    const std::set<std::string> own(holders.begin(), holders.end());
+    std::ranges::copy_if(checkpointed_on_, std::back_inserter(holders),
+                         [&](const std::string& name) { return !own.contains(name); });
+  }
+  record_holders(holders);
   root_at_.reset();
   if (current_->commit(record_)) {
     restarts_.note_checkpoint();
@@ -370,10 +382,11 @@ void Job::settle_checkpoint() {
   placement_.note_fit(order.machines);
   crew_.note_commit();
 
-  save([this, checkpoint = record_.checkpoint] {
-    if (!current_ || current_->signal().attempt != checkpoint.attempt) return;
-    checkpointed_on_ = current_->order().machines;
-    current_->note_recorded(checkpoint, demand(), seconds_between_losses(record_.history, unix_seconds()));
+  save([this, attempt = order.attempt, checkpoint = record_.checkpoint, young = record_.young.cut] {
+    if (!current_ || current_->signal().attempt != attempt) return;
+    if (young.attempt == 0) checkpointed_on_ = current_->order().machines;
+    current_->note_recorded(checkpoint, young, demand(),
+                            seconds_between_losses(record_.history, unix_seconds()));
   });
 }
 

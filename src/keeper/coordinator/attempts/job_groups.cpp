@@ -84,8 +84,7 @@ void Job::watch_trunk() {
   const double work_seconds = count_letters(true) > 0 ? HUGE_VAL : current_->progress().total().work_seconds;
   if (crew_.watch_trunk({order.working, root->report.member.memory_bytes, work_seconds}, current_->tally(),
                         now())) {
-    record_.checkpoint = {};
-    record_.checkpoint_seconds = 0;
+    drop_checkpoint(record_);
     give_way(stopped_to_narrow);
   }
 }

@@ -240,8 +240,14 @@ bool Job::awaits_parts() {
   if (!mover_) return false;
   waiting_ = "bringing its checkpoint to its machines";
   if (!mover_->advance()) return true;
-  current_->note_moved_parts(mover_->has_moved_any(), mover_->problem());
-  order_attempt();
+  PartMover::Charge charge = mover_->charge();
+  if (!charge.is_for_young) current_->note_moved_parts(mover_->has_moved_any(), mover_->problem());
+  if (std::exchange(charge.is_for_young, true) || record_.young.cut.attempt == 0) {
+    order_attempt();
+  } else {
+    mover_ = std::make_unique<PartMover>(leadership_, idle_order(), std::move(charge));
+    publish(order_prefix, mover_->order());
+  }
   return true;
 }
 

@@ -41,7 +41,7 @@ PartMover::PartMover(Leadership& leadership, Order order, Charge charge)
       charge_(std::move(charge)),
       run_(leadership.roster, moving_order(std::move(order), leadership.roster, charge_)),
       lifetime_(leadership.machine.loop),
-      parts_(run_.order().restore.parts) {
+      parts_(cut().parts) {
   for (const std::string& name : charge_.targets) {
     targets_[name] = leadership.roster.find(name)->report.member.failure_domain;
     wants_two_domains_ |= charge_.copies > 1 && targets_.at(name) != targets_.at(charge_.targets.front());
@@ -65,14 +65,15 @@ std::string PartMover::hear_machines() {
     const Share* const share = run_.share_of(position);
     if (share != nullptr && share->prepared) {
       if (!heard_.insert(name).second) continue;
-      for (std::size_t index = 0; index < share->parts.size(); ++index) {
-        const launch::Part& part = share->parts[index];
+      const HeldParts& held = charge_.is_for_young ? share->young : share->committed;
+      for (std::size_t index = 0; index < held.parts.size(); ++index) {
+        const launch::Part& part = held.parts[index];
         if (part.domain >= parts_.size()) continue;
-        parts_[part.domain].memory_bytes = share->part_bytes.at(index);
+        parts_[part.domain].memory_bytes = held.bytes.at(index);
         parts_[part.domain].holders.push_back(name);
-        if (std::ranges::count(share->own_parts, part.domain) > 0) parts_[part.domain].saver = name;
+        if (std::ranges::count(held.own, part.domain) > 0) parts_[part.domain].saver = name;
       }
-      if (charge_.rereads && targets_.contains(name) && !share->parts.empty()) reread(name);
+      if (charge_.rereads && targets_.contains(name) && !held.parts.empty()) reread(name);
     } else if (share != nullptr && share->verdict.trouble != Trouble::none) {
       problem_ = fmt::format("on {}, {}", name, share->verdict.text);
     } else if (run_.has_lost(position)) {
@@ -98,7 +99,7 @@ void PartMover::reread(const std::string& target) {
   });
   in_background([caller = leadership_.machine.caller,
                  address = leadership_.roster.find(target)->report.member.address,
-                 job = order().submission.id, checkpoint = order().restore, conclude] {
+                 job = order().submission.id, checkpoint = cut(), conclude] {
     std::vector<std::uint32_t> sound;
     run_logged([&] { sound = reread_parts(caller, address, job, checkpoint); });
     conclude(sound);
@@ -155,7 +156,7 @@ void PartMover::move(std::uint32_t part, const std::string& source, const std::s
   });
   const Json request{{"job", order().submission.id},
                      {"attempt", order().token},
-                     {"checkpoint", order().restore},
+                     {"checkpoint", cut()},
                      {"part", part},
                      {"address", address_of(target)}};
   in_background([caller = leadership_.machine.caller, address = address_of(source), request, conclude] {

@@ -34,9 +34,10 @@ class PartMover {
   struct Charge {
     Names sources;  // that may have parts
     Names targets;
-    std::size_t copies = 1;  // of each part, among the targets, and not all in one failure domain
-    std::size_t turn = 0;    // another one prefers other sources
-    bool rereads = false;    // the parts that targets have count only once they have been read
+    std::size_t copies = 1;     // of each part, among the targets, and not all in one failure domain
+    std::size_t turn = 0;       // another one prefers other sources
+    bool rereads = false;       // the parts that targets have count only once they have been read
+    bool is_for_young = false;  // the young cut, in place of the checkpoint
   };
 
   // `order` is the job's between attempts. Requires: the targets are up.
@@ -44,6 +45,7 @@ class PartMover {
 
   // To be published.
   [[nodiscard]] const Order& order() const { return run_.order(); }
+  [[nodiscard]] const Charge& charge() const { return charge_; }
   // Returns true once it has done what it can.
   [[nodiscard]] bool advance();
   // "", or why a machine that is up may have a part that the targets still lack.
@@ -62,6 +64,9 @@ class PartMover {
     std::uint64_t memory_bytes = 0;
   };
 
+  [[nodiscard]] const Checkpoint& cut() const {
+    return charge_.is_for_young ? order().young : order().restore;
+  }
   // Returns a machine that has yet to say what it has, or "". A target comes first.
   std::string hear_machines();
   void reread(const std::string& target);
