@@ -3,10 +3,10 @@
 It needs root, since each machine has a network namespace and a disk image, as in tools/chaos. Build troth-cli,
 chaos_job and chaos_shim first. The usual job holds --live MiB on each machine, and renews 1 MiB every 0.1 s.
 Times in the table are seconds from the attempt's beginning, as the indexes of parts appear on the disks.
+A + after the checkpoint that was loaded means a young cut that came after it.
 """
 
 import argparse
-import contextlib
 import os
 import random
 import subprocess
@@ -28,20 +28,6 @@ from record import Json, Record  # noqa: E402
 Part = tuple[int, ...]  # attempt, epoch and domain
 
 
-def parts_on(machine: Machine) -> set[Part]:
-    indexes = (machine.folder / "checkpoints/job/parts").glob("[0-9]*")
-    with contextlib.suppress(OSError):
-        return {tuple(map(int, index.name.split("-"))) for index in indexes}
-    return set()
-
-
-def has_last_copy(machine: Machine, live: list[Machine]) -> bool:
-    """Of a part of the oldest checkpoint that it keeps, which is the committed one."""
-    own = parts_on(machine)
-    elsewhere = {part for other in live if other is not machine for part in parts_on(other)}
-    return any(part[:2] == min(own)[:2] for part in own - elsewhere)
-
-
 class PartWatch(threading.Thread):
     """Notes when each machine first lists each part."""
 
@@ -54,7 +40,7 @@ class PartWatch(threading.Thread):
     def run(self) -> None:
         while not self.stopped.wait(0.02):
             for machine in self.machines:
-                for part in parts_on(machine):
+                for part in machine.parts("job"):
                     self.seen.setdefault(part, {}).setdefault(machine.name, time.time())
 
     def trace(self, attempt: Json, end: float) -> list[str]:
@@ -87,7 +73,8 @@ def lose_machines(cluster: Cluster, options: argparse.Namespace) -> None:
         live = [machine for machine in cluster.machines if machine.keeper]
         others = [machine for machine in live if machine is not spared]
         others = [machine for machine in others if any(machine.folder.glob("work/job.*/launch-*"))] or others
-        victim = draw.choice([each for each in others if options.heirs or not has_last_copy(each, live)] or others)
+        harmless = [each for each in others if options.heirs or not each.has_last_copy("job", live)]
+        victim = draw.choice(harmless or others)
         if options.silent:
             victim.set_link("down")
         victim.kill()
@@ -122,11 +109,12 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> None:
     for attempt in after["history"]:
         end, running = attempt["ended_at"] or ended, attempt["running_at"]
         rows.append([str(attempt["attempt"]), str(attempt["machines"]), f"{end - attempt['began_at']:.1f}"])
-        rows[-1] += [str(attempt["checkpoint"]), str(attempt["restored_tasks"])]
+        rows[-1] += [str(attempt["checkpoint"]) + "+" * ("young_cut" in attempt), str(attempt["restored_tasks"])]
         rows[-1] += [f"{running - attempt['began_at']:.1f}" if running else "-", *watch.trace(attempt, end)]
     print_table(rows)
     cuts = after["checkpoints"] - before["checkpoints"]
-    print(f"{cuts} commits in {time.monotonic() - began:.1f} s; tasks went from {before['tasks']} to {after['tasks']}")
+    print(f"{cuts} commits and {after.get('young_cuts', 0)} young cuts in {time.monotonic() - began:.1f} s;",
+          f"tasks went from {before['tasks']} to {after['tasks']}")
     if after["state"] != "running" or remarks(after):
         print(after["state"], after.get("error") or remarks(after))
     if not options.losses:

@@ -242,6 +242,19 @@ class Machine:
         paths = (Path(folder, name) for folder, _, names in os.walk(self.folder / under) for name in names)
         return sorted(path for path in paths if not path.is_fifo())
 
+    def parts(self, job: str) -> set[tuple[int, ...]]:
+        """The attempt, epoch and domain of each part of a checkpoint that it lists."""
+        indexes = (self.folder / "checkpoints" / job / "parts").glob("[0-9]*")
+        with contextlib.suppress(OSError):
+            return {tuple(map(int, index.name.split("-"))) for index in indexes}
+        return set()
+
+    def has_last_copy(self, job: str, live: list["Machine"]) -> bool:
+        """Of a part of the oldest cut that it keeps, which is the committed one."""
+        own = self.parts(job)
+        elsewhere = {part for other in live if other is not self for part in other.parts(job)}
+        return any(part[:2] == min(own)[:2] for part in own - elsewhere)
+
     def set_link(self, state: str) -> None:
         if self.site.isolated:
             shell("ip", "link", "set", self.name, state)

@@ -52,6 +52,7 @@ def features(events: list[record.Json]) -> Counter[str]:
     used = Counter(drains=sum(event["kind"] == "notice" for event in events))
     for end in {event["job"]: event for event in events if event.get("history")}.values():
         used["evicted"] += bool(end["evicted_bytes"])
+        used["began from a young cut"] += any("young_cut" in attempt for attempt in end["history"])
         used["had groups"] += bool(end["groups"])
         used["had segments"] += bool(end["segments"])
         used["gave way"] += any("gives way" in (attempt["ended_because"] or "") for attempt in end["history"])

@@ -17,6 +17,7 @@ import recovery_scenarios
 import restore_scenarios
 import spread_scenarios
 import watched_scenarios
+import young_scenarios
 from stage import Scenario
 
 MODULES = (
@@ -37,6 +38,7 @@ MODULES = (
     medley_scenarios,
     restore_scenarios,
     client_scenarios,
+    young_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario

@@ -33,6 +33,9 @@ function costOf(lost, next, outages, hasGroups) {
   const kept = `${pause}, with ${count(next.restored_tasks + groupTasks)} tasks kept`;
   if (lost.final_cut && next.checkpoint_at >= lost.began_at) return `${kept} and nothing to do again`;
   if (!struckAt || groupTasks > 0) return kept;
+  // The young cut from which the lost attempt began is gone too.
+  if (lost.young_cut && next.checkpoint_at < lost.checkpoint_at)
+    return `${kept} and all since its checkpoint of ${duration(struckAt - next.checkpoint_at)} earlier to do again`;
   return `${kept} and the ${duration(Math.max(0, struckAt - keptUntil))} since its checkpoint to do again`;
 }
 

@@ -19,7 +19,9 @@ class Copier : public InScratchFolder {
 
   std::future<std::string> secure(const SavedPart& part) {
     const auto outcome = std::make_shared<std::promise<std::string>>();
-    copier.secure({part}, [outcome](const CheckpointCopier::Outcome& end) { outcome->set_value(end.error); });
+    copier.secure({part}, [outcome](const CheckpointCopier::Outcome& end) {
+      outcome->set_value(end.is_young ? "young" : end.error);
+    });
     return outcome->get_future();
   }
 
@@ -30,7 +32,12 @@ class Copier : public InScratchFolder {
                   .checkpoints = CheckpointStore(dir / "checkpoints")};
   const fs::path files = machine.checkpoints.files_of("job");
   const Listener partner = listen_on("127.0.0.1", {});
-  CheckpointCopier copier{machine, {"job", 1, "token", {Endpoint{"127.0.0.1", partner.port}.text()}}};
+  std::promise<std::int64_t> caught_up;
+  CheckpointCopier copier{
+      machine,
+      {"job", 1, "token", {Endpoint{"127.0.0.1", partner.port}.text()}, 1, 1, [this](std::int64_t epoch) {
+         caught_up.set_value(epoch);
+       }}};
 };
 
 bool is_called(const Listener& listener, Timeout patience) {
@@ -81,6 +88,28 @@ TEST_F(Copier, ReadsAFileOnlyAsItSendsIt) {
   const SavedPart listed = theirs.find("job", {.attempt = 1, .epoch = 1}, 0);
   EXPECT_TRUE(theirs.check("job", listed, "large"));
   EXPECT_FALSE(machine.checkpoints.check("job", listed, "large"));
+}
+
+TEST_F(Copier, LeavesOutAPartnerThatIsBehindAndThenGivesItTheLatestPart) {
+  CheckpointStore theirs(dir / "theirs");
+  theirs.begin_attempt("job", "token", {});
+  replace_file(files / "old", std::string(std::size_t{2} << 20, 'x'));
+  replace_file(files / "new", "bytes");
+  const SavedPart loaded{.epoch = 7, .token = "earlier", .files = {{"old", std::size_t{2} << 20}}};
+  machine.checkpoints.add("job", "token", {loaded});
+  copier.inherit({loaded}, {loaded});
+  Connection offer(tls, next_caller(partner));
+  EXPECT_THROW(theirs.receive(offer, offer.receive()), NetworkError);
+  Connection repair(tls, next_caller(partner));
+  theirs.receive(repair, repair.receive());
+
+  EXPECT_EQ(secure({.attempt = 1, .epoch = 1, .token = "token", .files = {{"old", 0}, {"new", 0}}}).get(),
+            "young");
+  // The committed part, what is to be held now, and the young part.
+  for (int request = 0; request < 3; ++request) theirs.receive(repair, repair.receive());
+  EXPECT_EQ(caught_up.get_future().get(), 1);
+  EXPECT_EQ(theirs.parts_of("job", {0, 7, 1, "earlier"}).size(), 1U);
+  EXPECT_EQ(theirs.parts_of("job", {1, 1, 1, "token"}).size(), 1U);
 }
 
 TEST_F(Copier, KeepsItsConnectionForACutSecondsLater) {

@@ -142,6 +142,58 @@ TEST_F(Checkpoints, AFileWhosePartNeverComesGoesWithItsCheckpoint) {
   EXPECT_TRUE(has("of-the-next-part"));
 }
 
+TEST_F(Checkpoints, AYoungCutIsKeptBesideTheCheckpoint) {
+  store.begin_attempt("job", "first", {});
+  for (const std::int64_t epoch : {1, 2, 3, 4}) save(store, "first", epoch);
+  const Checkpoint committed{1, 1, 1, "first"};
+  const Checkpoint young{1, 3, 1, "first"};
+  store.collect("job", {.attempt = 1, .committed = committed, .abandoned_epoch = 4, .young = young});
+  EXPECT_FALSE(has("manifest-2") || has("manifest-4"));
+  EXPECT_EQ(store.begin_attempt("job", "second", committed, young).size(), 2U);
+  EXPECT_EQ(store.begin_attempt("job", "third", committed).size(), 1U);
+}
+
+TEST_F(Checkpoints, ARepairGoesOnFromItsLastByteInTheNextAttempt) {
+  CheckpointStore heir(dir / "heir");
+  heir.begin_attempt("job", "second", {});
+  const std::string bytes = std::string(std::size_t{1} << 20, 'a') + "end";
+  for (const char* name : {"whole", "broken"}) replace_file(heir.files_of("job") / name, bytes);
+  const Checkpoint committed{1, 1, 2, "first"};
+  const auto hold = [&](std::uint32_t attempt, const std::string& token) {
+    store.begin_attempt("job", token, committed);
+    const SavedPart piece{
+        .attempt = attempt, .machine = "heir", .files = {{"whole", bytes.size()}, {"broken", bytes.size()}}};
+    FileSizes lacking;
+    receive([&](Connection& receiver) {
+      lacking = CheckpointStore::ask_to_hold(receiver, "job", token, piece);
+    }).get();
+    return lacking.size();
+  };
+  const auto send = [&](const std::string& token, const std::string& name, std::size_t most_bytes) {
+    std::size_t sent = 0;
+    const auto count = [&](std::string_view chunk) {
+      if (sent >= most_bytes) throw std::runtime_error("the attempt is over");
+      sent += chunk.size();
+    };
+    (void)receive([&](Connection& receiver) {
+      heir.send_ahead(receiver, "job", token, {.files = {{name, bytes.size()}}}, 0, count);
+    });
+    return sent;
+  };
+  ASSERT_EQ(hold(2, "second"), 2U);
+  send("second", "whole", SIZE_MAX);
+  send("second", "broken", bytes.size() - 3);
+  store.collect("job", {.attempt = 2, .committed = committed, .young = {2, 5, 2, "second"}});
+
+  EXPECT_EQ(hold(3, "third"), 1U);
+  EXPECT_EQ(store.senders("job"), Names{"heir"});
+  EXPECT_LT(send("third", "broken", SIZE_MAX), bytes.size());
+  EXPECT_TRUE(read_whole_file(store.files_of("job") / "broken") == bytes);
+
+  store.collect("job", {.attempt = 3, .committed = {3, 1, 2, "third"}});
+  EXPECT_TRUE(list_folder(store.files_of("job")).empty());
+}
+
 TEST_F(Checkpoints, AFileIsRefusedIfThoseBehindItWouldNotFit) {
   store.begin_attempt("job", "first", {});
   EXPECT_ANY_THROW(send_ahead(1, "values", fs::space(dir).capacity));
