@@ -25,5 +25,6 @@ class ReplayTest(unittest.TestCase):
     def test_runs_reach_every_kind_of_event(self) -> None:
         counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 100).splitlines())
         for event in ("checkpoints", "disks changed", "emitted files", "go back", "holds", "jobs cancelled",
-                      "jobs deleted", "jobs done", "machines let go", "messages"):
+                      "jobs deleted", "jobs done", "machines let go", "messages", "promotions",
+                      "starts from a young cut", "starts behind a young cut"):
             self.assertIn(event, counts)

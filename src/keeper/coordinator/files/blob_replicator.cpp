@@ -52,10 +52,17 @@ bool BlobReplicator::is_confirmed(const std::string& machine) const {
          leadership_.roster.is_up(machine);
 }
 
+// A result is new until its job is done, so that the record then names both of its holders.
+bool BlobReplicator::is_new() const {
+  const auto stands = [this](const Copy& copy) { return is_confirmed(copy.machine); };
+  return charge_.copies.empty() ||
+         (charge_.is_result && !charge_.recorded && std::ranges::all_of(charge_.copies, stands));
+}
+
 // The last other machine may yet stay, so it gets a copy of all that is new for as long as it is up.
 bool BlobReplicator::is_leaving(const std::string& machine) const {
   const Roster& roster = leadership_.roster;
-  return roster.is_leaving(machine) && (!charge_.copies.empty() || roster.count_staying() > 1);
+  return roster.is_leaving(machine) && (!is_new() || roster.count_staying() > 1);
 }
 
 std::size_t BlobReplicator::machines_wanted() const {
@@ -63,7 +70,7 @@ std::size_t BlobReplicator::machines_wanted() const {
   if (leadership_.several_machines() || roster.has_lingering()) return 2;
   // One that is down still counts until it has been let go, since its retirement may be given up.
   const std::size_t unreleased = roster.entries().size() - roster.entries().count(roster.departing());
-  return charge_.copies.empty() && std::max(roster.count_up(), unreleased) > 1 ? 2 : 1;
+  return is_new() && std::max(roster.count_up(), unreleased) > 1 ? 2 : 1;
 }
 
 HostCensus BlobReplicator::take_census() const {

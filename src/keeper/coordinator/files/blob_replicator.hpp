@@ -118,6 +118,7 @@ class BlobReplicator {
                        const Action& doubt_sources);
   void watch_try();
   void unmark();
+  [[nodiscard]] bool is_new() const;
   [[nodiscard]] bool is_leaving(const std::string& machine) const;
   [[nodiscard]] std::string condition_of(const std::string& machine) const;
   [[nodiscard]] bool is_confirmed(const std::string& machine) const;
