@@ -46,14 +46,8 @@ future<long> pinned(int size, bool cured) {
   return sum_of(size, [&](int index) { return spawn<sample>({.pinned = !cured}, index); });
 }
 
-// Its first two calls say that it is too brief to move.
-long uneven(int index, bool is_long, const Block& /*ballast*/) { return is_long ? sample(index) : 0; }
-troth::task<long> queued(int size, bool cured) {
-  for (int index = 0; index < 200; ++index) co_await spawn<uneven>(index, false, Block());
-  co_return co_await sum_of(size, [&](int index) {
-    return spawn<uneven>({.place = cured ? troth::on_machine(index) : troth::anywhere()}, index, true,
-                         Block(500));
-  });
+future<long> crowded(int size, bool cured) {
+  return sum_of(size, [&](int index) { return spawn<sample>(on(cured ? index : index % 2), index); });
 }
 
 long step(long last) { return burn(last, 10); }
@@ -134,13 +128,21 @@ future<long> kernel(int size, bool cured) {
   return sum_of(size, [&](int index) { return spawn<scratch>(index, !cured); });
 }
 
+// Its cure is a larger --memory.
+long roomy(int index) {
+  troth::buffer<long> room(5 << 20);
+  room.mutable_data()[0] = index;
+  return burn(room[0], 10'000);
+}
+future<long> memory(int size, bool /*cured*/) {
+  return sum_of(size, [](int index) { return spawn<roomy>(index); });
+}
+
 future<long> root(std::vector<std::string> words) {
   const std::map<std::string, future<long> (*)(int, bool)> cases{
-      {"chain", chain},         {"pinned", pinned},
-      {"packets", packets},     {"values", values},
-      {"arguments", arguments}, {"copies", copies},
-      {"tiny", tiny},           {"threads", threads},
-      {"kernel", kernel},       {"queued", [](int size, bool cured) { return spawn<queued>(size, cured); }}};
+      {"chain", chain},     {"pinned", pinned},       {"crowded", crowded}, {"packets", packets},
+      {"values", values},   {"arguments", arguments}, {"copies", copies},   {"tiny", tiny},
+      {"threads", threads}, {"kernel", kernel},       {"memory", memory}};
   return cases.at(words.at(0))(std::stoi(words.at(1)), words.size() > 2);
 }
 
