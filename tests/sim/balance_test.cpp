@@ -322,8 +322,9 @@ Program program() {
 TEST(Balance, CoroutinesThatAwaitAtOnceLeaveUnlessTheirStepsAreBrief) {
   const Program slow = conversing::program<256, 50, 400'000>();
   EXPECT_LT(seconds_of(far_apart(8), slow), seconds_of(far_apart(1), slow) / 3);
-  const Program brief = conversing::program<48, 2500, 1000>();
-  EXPECT_LT(seconds_of(far_apart(8), brief), 1.2 * seconds_of(far_apart(1), brief));
+  const Program brief = conversing::program<256, 200, 1000>();
+  // Any that left would send a packet at each step.
+  EXPECT_LT(run_seeds(1, far_apart(8), brief)[Probe::packets], 200U);
 }
 
 TEST(Balance, DealtGraphsSurviveFaults) {
