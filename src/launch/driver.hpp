@@ -4,10 +4,7 @@
 // read. On one host the line is a pair of sockets. On a cluster the driver starts `troth link`, which submits
 // the job, and carries a new line to the root's keeper whenever there is a new attempt.
 //
-// Domain 0 to its keeper:
-//   clear    {serial}  values wait to leave the job
-// Its keeper to it:
-//   cleared  {serial}  every machine has since checked its program and its libraries
+// A keeper to domain 0:
 //   synced   {epoch}   no attempt will start from an earlier cut, unless all its copies are lost
 #pragma once
 

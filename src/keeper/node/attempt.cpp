@@ -376,10 +376,6 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_done(message);
   } else if (type == "mail") {
     on_mail(domain, message);
-  } else if (type == "clear") {
-    clear_to_leave([this, serial = message.at("serial")](const launch::LibraryCopies&) {
-      tell_root({{"type", "cleared"}, {"serial", serial}});
-    });
   } else if (type == "answer") {
     on_answer(domain, message);
   }

@@ -127,7 +127,8 @@ void fetch_files(Machine& machine, const Submission& submission, const Suppliers
     fs::permissions(program, fs::perms::owner_all);  // which a backup may not have kept
     // Run through a link, the nodes have the program's name in ps.
     prepared.program = prepared.folder / "bin" / plain_name(submission.command.at(0));
-    fs::create_symlink(program, prepared.program);
+    if (submission.driven) prepared.sealed.emplace(program, submission.program);
+    fs::create_symlink(prepared.sealed ? prepared.sealed->path() : program, prepared.program);
     const auto placed = std::make_shared<PlacedInputs>(machine, suppliers.whereabouts);
     fs::path beginning;
     for (const auto& [name, blob] : submission.inputs) {

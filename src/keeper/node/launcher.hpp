@@ -4,12 +4,14 @@
 #include "keeper/node/input_server.hpp"
 #include "keeper/node/job_input.hpp"
 #include "keeper/node/output_capture.hpp"
+#include "keeper/node/sealed_program.hpp"
 
 namespace troth::keeper {
 
 struct Prepared {
   fs::path folder;  // scratch space for the attempt
   fs::path program;
+  std::optional<SealedProgram> sealed;             // what that leads to, in a driver's job
   std::map<std::string, std::string> environment;  // as it was recorded
   std::map<std::string, std::string> inputs;
   std::map<std::string, launch::InputChecksums> input_checksums;

@@ -1,14 +1,16 @@
 #include "runtime/driver/dialogue.hpp"
 
+#include "runtime/domain/budget.hpp"
 #include "runtime/domain/error_ledger.hpp"
 #include "runtime/domain/names.hpp"
 
 namespace troth::runtime {
 namespace {
 
-// A call waits while the log has more than this. At half, it asks for a checkpoint.
+// A call waits while the log has this much. At half of either of the first two, it asks for a checkpoint.
 constexpr std::size_t most_logged_frames = 32 << 10;
 constexpr std::size_t most_logged_bytes = std::size_t{256} << 20;
+constexpr std::size_t most_unsent_frames = 8 << 10;
 constexpr std::size_t send_ahead_bytes = 64 << 10;
 
 std::string describe(const Called& called) {
@@ -29,11 +31,10 @@ void Dialogue::connect(int socket) {
   for (auto& [ticket, get] : gets_) get.after = end();
 }
 
-bool Dialogue::is_beyond(std::size_t parts) const {
-  return log_.size() * parts > most_logged_frames || bytes_ * parts > most_logged_bytes;
+bool Dialogue::has_room(std::size_t bytes) const {
+  return log_.size() < most_logged_frames && end() - next_ < most_unsent_frames &&
+         (bytes < Budget::notable_bytes || bytes_ < most_logged_bytes);
 }
-
-bool Dialogue::has_too_many_frames() const { return log_.size() > most_logged_frames; }
 
 void Dialogue::add(Entry entry) {
   bytes_ += entry.head.size() + (entry.arguments ? entry.arguments->total_bytes : 0);
@@ -95,7 +96,7 @@ void Dialogue::send() {
       if (!get.answer && get.after <= next_ && std::exchange(get.asked.line, line_) != line_)
         wire_->put({.type = Frame::Type::get, .id = get.asked.called.id, .number = ticket});
     }
-    if (is_beyond(2)) hurry();
+    if (log_.size() > most_logged_frames / 2 || bytes_ > most_logged_bytes / 2) hurry();
     if (wire_->unsent_bytes() == 0) return;
   }
 }

@@ -46,8 +46,8 @@ class Dialogue {
   // Asks for a checkpoint, if that would shorten the log.
   void hurry();
 
-  [[nodiscard]] bool is_full() const { return is_beyond(1); }
-  [[nodiscard]] bool has_too_many_frames() const;
+  // For a frame with arguments of that size.
+  [[nodiscard]] bool has_room(std::size_t bytes) const;
   [[nodiscard]] bool has_unsent() const { return next_ < end() || (wire_ && wire_->unsent_bytes() != 0); }
   // Whether some call may have to be sent again, or a get is waiting.
   [[nodiscard]] bool needs_job() const { return first_ < needed_until_ || !gets_.empty(); }
@@ -71,7 +71,6 @@ class Dialogue {
   };
 
   [[nodiscard]] std::uint64_t end() const { return first_ + log_.size(); }
-  [[nodiscard]] bool is_beyond(std::size_t parts) const;
   void add(Entry entry);
   void forget_before(std::uint64_t position);
   // Returns false if it has to wait for its witness to be seen.

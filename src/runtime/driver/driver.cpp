@@ -184,7 +184,7 @@ Cell* Driver::call(std::uint32_t kind, detail::OwnedParcel arguments, const hint
   inputs.reserve(arguments->handle_count);
   auto cell = std::make_unique<RemoteCell>();
   Lock lock = enter();
-  wait(lock, [this] { return !dialogue_->is_full(); });
+  wait(lock, [&] { return dialogue_->has_room(arguments->total_bytes); });
   cell->called = {++last_id_, kind, site};
   cell->address = {.slot = static_cast<std::uint32_t>(last_id_),
                    .generation = static_cast<std::uint32_t>(last_id_ >> 32)};
@@ -211,7 +211,7 @@ void Driver::release(Cell& cell) {
 
 detail::OwnedParcel Driver::fetch(Cell& cell, detail::Fingerprinter fingerprinter) {
   Lock lock = enter();
-  wait(lock, [this] { return !dialogue_->has_too_many_frames(); });
+  wait(lock, [this] { return dialogue_->has_room(0); });
   const std::uint64_t ticket = dialogue_->ask(static_cast<RemoteCell&>(cell).called, fingerprinter);
   detail::OwnedParcel value;
   wait(

@@ -118,7 +118,10 @@ FoundFiles files_found_for(const LibraryRequest& request) {
     return found;
   }
   // A library's dlopen() searches its own RUNPATH, or else the program's RPATH too.
-  add_listing(listing_of(std::filesystem::read_symlink("/proc/self/exe"), name), found);
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
+  const bool is_in_memory = program.native().starts_with("/memfd:");
+  add_listing(listing_of(is_in_memory ? std::filesystem::canonical("/proc/self") / "exe" : program, name),
+              found);
   if (!opener.empty() && access(opener.c_str(), R_OK) == 0) add_listing(listing_of(opener, name), found);
   return found;
 }

@@ -98,6 +98,7 @@ Conductor::Conductor(Worker& context, Host& host, Messenger& messenger, Claims& 
   waves_.on(Inquiry::busy, {.answer = [this] {
               return Answer{{is_idle() ? 0U : 1U, sweeper_.has_gate() ? 1U : 0U}};
             }});
+  waves_.on(Inquiry::libraries, {.answer = [this] { return Answer{.libraries = host_.opened_libraries()}; }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
   waves_.on(Inquiry::tables, {.answer = [this] { return Answer{{sweeper_.close_tables() ? 1U : 0U}}; }});
   // First only the domains that hold one of the program's own promises answer, and then all.
@@ -131,6 +132,13 @@ void Conductor::start(std::uint64_t restored_tasks) {
   started_ = true;
   started_at_ = domain_.clock.now();
   next_wave_ = {};
+}
+
+void Conductor::compare_libraries(std::function<void()> if_alike) {
+  waves_.ask(Inquiry::libraries, {}, [this, if_alike = std::move(if_alike)](const Answer& all) {
+    const std::string conflict = all.libraries.conflict();
+    conflict.empty() ? if_alike() : domain_.fail(conflict);
+  });
 }
 
 bool Conductor::is_idle() const { return domain_.scheduler.is_at_rest(domain_.budget.blocked_tasks()); }

@@ -53,6 +53,9 @@ class Conductor {
   void spawn_root();
   void start(std::uint64_t restored_tasks);
 
+  // One at a time. The job fails if any two domains have opened different copies of one.
+  void compare_libraries(std::function<void()> if_alike);
+
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
   Sweeper& sweeper() { return sweeper_; }

@@ -47,6 +47,8 @@ enum class Inquiry : std::uint8_t {
   begin,
   // The machines' speeds and delays: job/machine_survey.hpp.
   machines,
+  // Before a value goes to the driver: node/driver_desk.hpp.
+  libraries,
   count,
 };
 

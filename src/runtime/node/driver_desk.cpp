@@ -54,8 +54,8 @@ struct DriverDesk::Line {
   Epoch told_synced = 0;
 };
 
-DriverDesk::DriverDesk(const launch::Launch& launch, Domain& domain, Threads& threads, Tell tell)
-    : launch_(launch), domain_(domain), threads_(threads), tell_(std::move(tell)) {
+DriverDesk::DriverDesk(const launch::Launch& launch, Domain& domain, Threads& threads)
+    : launch_(launch), domain_(domain), threads_(threads) {
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (has_keeper()) {
     listener_ = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
@@ -76,8 +76,8 @@ DriverDesk::~DriverDesk() {
   for (const int descriptor : {bell_, listener_}) close(descriptor);
 }
 
-void DriverDesk::obey(const nlohmann::json& order) {
-  order.at("type") == "cleared" ? cleared_.store(order.at("serial")) : synced_.store(order.at("epoch"));
+void DriverDesk::note_synced(Epoch epoch) {
+  synced_.store(epoch);
   eventfd_write(bell_, 1);
 }
 
@@ -227,6 +227,17 @@ void DriverDesk::bring(Line& line, Get& get) {
   }
 }
 
+void DriverDesk::compare_libraries() {
+  ++asked_;
+  threads_.with_housekeeper([this](Housekeeper& housekeeper) {
+    housekeeper.compare_libraries([this] {
+      cleared_.fetch_add(1);
+      eventfd_write(bell_, 1);
+    });
+    housekeeper.pump();
+  });
+}
+
 bool DriverDesk::answer_gets(Line& line) {
   bool has_news = false;
   Instant awaited_since{};
@@ -237,9 +248,9 @@ bool DriverDesk::answer_gets(Line& line) {
       if (get->value == nullptr && awaited_since == Instant{}) awaited_since = get->since;
       if (get->value == nullptr) continue;
       if (domain_.driver.insisted.load(relaxed) == get->cell) domain_.driver.insisted.store(nullptr);
-      get->clearance = has_keeper() ? ++asked_ : 0;
-      if (has_keeper()) tell_({{"type", "clear"}, {"serial", asked_}});
+      get->clearance = has_keeper() ? asked_ + 1 : 0;
     }
+    if (get->clearance > asked_ && asked_ == cleared_.load()) compare_libraries();
     if (get->clearance > cleared_.load()) continue;
     Parcel& value = *get->value;
     if (value.failed) domain_.errors.note_caught(line.context, value, 1);

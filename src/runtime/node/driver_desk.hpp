@@ -1,5 +1,8 @@
 // Serves a job's driver, on a thread of domain 0's own, so that no call or get waits for a worker. See
 // launch/driver.hpp.
+//
+// Invariant: a value leaves a cluster only once all domains' libraries have been compared since it came.
+// Their programs were checked as they were sealed; see keeper/node/sealed_program.hpp.
 #pragma once
 
 #include <list>
@@ -12,16 +15,13 @@ namespace troth::runtime {
 
 class DriverDesk {
  public:
-  using Tell = std::function<void(const nlohmann::json&)>;
-
   // Requires: no checkpoint has begun.
-  DriverDesk(const launch::Launch& launch, Domain& domain, Threads& threads, Tell tell);
+  DriverDesk(const launch::Launch& launch, Domain& domain, Threads& threads);
   ~DriverDesk();
   DriverDesk(const DriverDesk&) = delete;
   DriverDesk& operator=(const DriverDesk&) = delete;
 
-  // The keeper's "cleared" or "synced".
-  void obey(const nlohmann::json& order);
+  void note_synced(Epoch epoch);
 
  private:
   struct Get {
@@ -29,7 +29,7 @@ class DriverDesk {
     Cell* cell = nullptr;
     Instant since{};
     Parcel* value = nullptr;      // pinned, once it has come
-    std::uint64_t clearance = 0;  // the serial that it then waits for
+    std::uint64_t clearance = 0;  // the comparison that it then waits for
     std::optional<RoomRequest> room{};
   };
   struct Line;
@@ -45,18 +45,18 @@ class DriverDesk {
   void apply(Line& line, Housekeeper& housekeeper);
   Parcel* allocate(Line& line, const detail::ParcelShape& shape, std::span<const std::uint64_t> sizes);
   void bring(Line& line, Get& get);
+  void compare_libraries();
   [[nodiscard]] bool is_ahead_of_workers();
   void rest(int socket, short events, Duration longest) const;
 
   const launch::Launch& launch_;
   Domain& domain_;
   Threads& threads_;
-  const Tell tell_;
   std::optional<Remotes> remotes_;
   int listener_ = -1;
   int bell_ = -1;
   std::int64_t recent_calls_ = 0;  // since few tasks were unfinished
-  std::uint64_t asked_ = 0;        // the last serial of a "clear"
+  std::uint64_t asked_ = 0;        // this and the next count comparisons of libraries
   std::atomic<std::uint64_t> cleared_{0};
   std::atomic<Epoch> synced_{0};
   std::atomic<bool> stops_{false};

@@ -60,6 +60,9 @@ class Housekeeper {
   [[nodiscard]] Worker& context() { return context_; }
   [[nodiscard]] bool has_started() const { return conductor_.has_started(); }
   void spawn_root() { conductor_.spawn_root(); }
+  void compare_libraries(std::function<void()> if_alike) {
+    conductor_.compare_libraries(std::move(if_alike));
+  }
   void hurry_checkpoint() { checkpointer_.hurry(); }
 
  private:

@@ -104,8 +104,7 @@ void ProcessHost::tell(const nlohmann::json& message) {
 void ProcessHost::watch(Threads& threads, const std::vector<pid_t>& nodes, const std::string& identity) {
   threads_ = &threads;
   if (domain_.attempt.is_driven && domain_.index == 0)
-    desk_ =
-        std::make_unique<DriverDesk>(launch_, domain_, threads, std::bind_front(&ProcessHost::tell, this));
+    desk_ = std::make_unique<DriverDesk>(launch_, domain_, threads);
   if (has_keeper()) {
     tell({{"type", "started"}, {"protocol", launch::protocol}, {"pids", nodes}, {"identity", identity}});
   }
@@ -187,8 +186,8 @@ void ProcessHost::obey(const nlohmann::json& order) {
       for (const std::uint32_t serial : order.at("serials"))
         housekeeper.mail_answered(serial, type == "mail_ready");
     });
-  } else if (type == "cleared" || type == "synced") {
-    if (desk_) desk_->obey(order);
+  } else if (type == "synced") {
+    desk_->note_synced(order.at("epoch"));
   } else if (type == "ask") {
     const nlohmann::json& what = order.at("what");
     nlohmann::json answer = what.contains("libraries")

@@ -1,5 +1,5 @@
 add_executable(clerk clerk.cpp)
-target_link_libraries(clerk PRIVATE troth::troth)
+target_link_libraries(clerk PRIVATE troth::troth ${CMAKE_DL_LIBS})
 set_target_properties(clerk PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 foreach(suite IN ITEMS Host ClusterUse Losses Reruns Sharing)

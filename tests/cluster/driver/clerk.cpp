@@ -1,4 +1,5 @@
 // A driver that takes one order a line on its standard input, and answers each with a line.
+#include <dlfcn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -51,6 +52,9 @@ Word read_clock() { return std::chrono::steady_clock::now().time_since_epoch().c
 Word await_folder(const std::string& path) {
   while (!std::filesystem::exists(path)) std::this_thread::sleep_for(std::chrono::milliseconds(5));
   return 1;
+}
+Word fit(const std::string& folder) {
+  return reinterpret_cast<int (*)()>(dlsym(dlopen((folder + "/libfit.so").c_str(), RTLD_NOW), "fit"))();
 }
 void note(const std::string& name) { troth::emit(name, name); }
 buffer<double> twice(buffer<double> from) {
@@ -186,6 +190,8 @@ std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& na
   if (verb == "clock") named[name] = cluster.call<read_clock>();
   if (verb == "await")
     named[name] = cluster.call<await_folder>({.place = troth::on_machine(number), .pinned = true}, name);
+  if (verb == "fit")
+    named[name] = cluster.call<fit>({.place = troth::on_machine(number), .pinned = true}, name);
   if (verb == "deadlock") named[name] = cluster.call<deadlock>();
   if (verb == "next") named[name + "+"] = cluster.call<add>(named.at(name), 1);
   if (verb == "padded") expect(cluster.call<padded>().get()[3].value == 7, "padding");

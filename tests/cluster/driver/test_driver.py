@@ -1,15 +1,15 @@
 """A troth::driver on this host, and on clusters whose machines fail. clerk.cpp is the program."""
 
 import concurrent.futures
+import fcntl
 import os
-import pathlib
 import shutil
 import signal
 import subprocess
 import time
 from typing import Any
 
-from harness import BIN, PATIENCE_SECONDS, ClusterTest, decay, eventually
+from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
 
 CLERK = BIN.parent / "tests" / "clerk"
 
@@ -110,9 +110,10 @@ class ClusterUseTest(DriverTest):
     def test_the_job_is_done_when_the_driver_ends_and_cancelled_when_it_is_killed(self) -> None:
         self.up(2)
         job = self.connect(TROTH_SUBMIT="--priority 4 --trace")
-        # More than its log holds, while the root's only worker is busy.
-        self.order(f"await {self.release_file} 0", "fib other 12", "flood many 40000")
-        self.assertEqual((self.ask("get first"), self.ask("get many")), ("55", "40000"))
+        self.order("flood many 40000")  # more than its log holds
+        self.assertEqual(self.ask("get many"), "40000")
+        self.order(f"await {self.release_file} 0", "fib other 8")  # while the root's only worker is busy
+        self.assertEqual((self.ask("get first"), self.ask("get other")), ("55", "21"))
         self.release()
         self.end()
         report = self.wait(job)
@@ -223,17 +224,18 @@ class RerunsTest(DriverTest):
         self.end()
         self.assertEqual(self.wait(job)["attempts"], 2)
 
-    def test_no_value_leaves_while_a_machines_program_is_damaged(self) -> None:
+    def test_no_value_leaves_machines_whose_program_can_change_or_whose_libraries_differ(self) -> None:
         self.up(2)
-        job = self.connect(TROTH_CHECKPOINT_MS=600_000)
-        other = next(each for each in self.status()["machines"] if each["name"] != self.root(job)["name"])
-        self.order("fib second 12")
-        copy = pathlib.Path(f"/proc/{other['node_pids'][0]}/exe").resolve()
-        spoilt = shutil.copy2(copy, self.scratch / "spoilt")  # a program that runs cannot be written
-        decay(spoilt)
-        spoilt.replace(copy)
-        self.assertEqual(self.ask("get second"), "144")
-        self.assertIn("damaged", self.job(job)["last_failure"])
+        self.connect(TROTH_CHECKPOINT_MS=600_000)
+        for machine in self.status()["machines"]:
+            with open(f"/proc/{machine['node_pids'][0]}/exe", "rb") as program:
+                self.assertTrue(fcntl.fcntl(program, fcntl.F_GET_SEALS) & fcntl.F_SEAL_WRITE)
+        for value in (0, 1):
+            (folder := self.scratch / str(value)).mkdir()
+            command = ["cc", "-shared", "-fPIC", "-Wl,--build-id", "-xc", "-", "-o", str(folder / "libfit.so")]
+            subprocess.run(command, input=f"int fit(void) {{ return {value}; }}", text=True, check=True)
+            self.order(f"fit {folder} {value}")
+            self.assertRegex(self.ask(f"get {folder}"), "^error: .*copies of libfit.so" if value else "^0$")
         self.end()
 
 
