@@ -125,7 +125,7 @@ void Adviser::weigh_idleness() {
 }
 
 void Adviser::weigh_traffic() {
-  // A job that receives messages also waits for its client.
+  // A job that receives messages, or has a driver, also waits for that.
   const double waits = job_.value("awaits_client", false) ? 0 : share("values");
   const double stake = waits + share("runtime");
   const double packets = number(job_, "network_packets");

@@ -78,6 +78,7 @@ struct Spending {
   std::map<std::string, Cost> functions;
   std::map<std::uint32_t, std::string> names;  // of the kinds in `moments`
   Moments moments;
+  bool is_driven = false;
   // Only while it runs: figures of the report that add up over domains, and those of which the greatest
   // holds.
   std::map<std::string, double> sums;
@@ -87,6 +88,7 @@ struct Spending {
     for (const auto& [name, cost] : other.functions) functions[name] += cost;
     names.insert(other.names.begin(), other.names.end());
     launch::include(moments, other.moments);
+    is_driven |= other.is_driven;
     for (const auto& [key, value] : other.sums) sums[key] += value;
     for (const auto& [key, value] : other.peaks) peaks[key] = std::max(peaks[key], value);
   }
@@ -99,7 +101,7 @@ struct Spending {
             {"moved_tasks", all.moved_tasks},
             {"functions", notable_functions()},
             {"idleness", idleness()},
-            {"awaits_client", functions.contains("troth::receive")}};
+            {"awaits_client", is_driven || functions.contains("troth::receive")}};
   }
 
  private:
@@ -157,6 +159,6 @@ struct Spending {
     return means;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Spending, functions, names, moments, sums, peaks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Spending, functions, names, moments, is_driven, sums, peaks)
 
 }  // namespace troth::launch

@@ -162,6 +162,7 @@ Json Inspector::answer(const Json& question) {
 
 launch::Spending Inspector::spending() const {
   launch::Spending spent = spending_of(Profile::sum_of(domain_.profiles), sampler_.moments());
+  spent.is_driven = domain_.attempt.is_driven;
   std::int64_t path = 0;
   for (const WorkerState& thread : domain_.scheduler.worker_threads())
     path = std::max(path, thread.path_nanoseconds.get());

@@ -319,7 +319,9 @@ void ProcessHost::tell_done(const report& result, const Totals& totals) {
   std::uint64_t workers = 0;
   for (const launch::Domain& each : launch_.domains) workers += std::uint64_t{each.nodes} * each.workers;
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
-  nlohmann::json done = spending_of(totals.profile, totals.moments).figures();
+  launch::Spending spent = spending_of(totals.profile, totals.moments);
+  spent.is_driven = domain_.attempt.is_driven;
+  nlohmann::json done = spent.figures();
   done.update({{"type", "done"},
                {"parts", domain_.progress.parts()},
                {"text_file", "text"},

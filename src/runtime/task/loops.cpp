@@ -28,6 +28,8 @@ LoopPlan plan_loop() {
           loop_worker().observe({runtime::Fact::merged_indices, seen.most_merged.load()})};
 }
 
+SourceLine line_of(const LoopPlan& loop) { return runtime::line_of({loop.file, loop.line}); }
+
 void rethrow_for(const LoopPlan& loop) {
   throw runtime::BlamedError{{.name = loop.name, .site = {loop.file, loop.line}, .kind = loop.kind}};
 }

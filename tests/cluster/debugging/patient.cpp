@@ -184,6 +184,7 @@ future<int> root(std::vector<std::string> arguments) {
   if (name == "braid") return spawn<braid>(number);
   if (name == "unread") spawn<complain>();
   if (name == "ship") return ship(number);
+  if (name == "loop") return spawn<total>(troth::parallel_for<faulty>({0, 1}));
   if (name == "crash")
     return spawn<faulty>({.place = troth::on_node(troth::nodes() - 1), .pinned = true}, number);
 

@@ -192,6 +192,10 @@ class CrashTest(PatientTest):
         frames = rf"SIGSEGV.*\nbacktrace:\n +read_through.*{place_of('the bad read')}\n +faulty"
         self.assertRegex(self.error_of(0), frames)
 
+    def test_a_crash_in_a_loop_has_the_loops_place(self) -> None:
+        error = self.wait(self.admit("loop", 0), "failed")["error"]
+        self.assertRegex(error, rf"task faulty, spawned at \S*{place_of('parallel_for<faulty>')}")
+
     def test_a_stack_overflow(self) -> None:
         self.assert_mentions(self.error_of(1), "recurse", "(repeated)")
 
