@@ -26,7 +26,8 @@ void refuse_late_task(detail::Invocation /*call*/) {
 std::string_view programs_name(std::string_view name) {
   constexpr std::string_view own = "troth::detail::";
   if (!name.starts_with(own)) return name;
-  for (const std::string_view wrapper : {"detail::Loop<", "detail::Reduction<", "detail::Splitter<"}) {
+  for (const std::string_view wrapper :
+       {"detail::Loop<", "detail::Reduction<false, ", "detail::Reduction<true, ", "detail::Splitter<"}) {
     if (name.find(wrapper) == std::string_view::npos) continue;
     std::string_view inner = name.substr(name.find(wrapper) + wrapper.size());
     if (inner.starts_with('&')) inner.remove_prefix(1);
