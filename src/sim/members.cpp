@@ -37,11 +37,14 @@ Members draw_members(const Settings& settings, Dice& dice, std::uint32_t attempt
   return members;
 }
 
-runtime::Topology topology_of(const Members& members) {
+runtime::Topology topology_of(const Members& members, std::uint32_t domains_on_a_machine) {
   std::vector<runtime::Topology::Shape> shapes;
-  shapes.reserve(members.size());
-  for (const Member& member : members) shapes.push_back(member.shape);
-  return runtime::Topology(std::move(shapes));
+  std::vector<std::size_t> machines;
+  for (const Member& member : members) {
+    shapes.push_back(member.shape);
+    machines.push_back(member.number / domains_on_a_machine);
+  }
+  return runtime::Topology(std::move(shapes), machines);
 }
 
 }  // namespace troth::sim

@@ -19,8 +19,15 @@ class Monitor {
 
   // Call after each step of the machine. One with thousands of cells is looked at less often.
   void check(const Machine& machine);
+  // Call for each copy that a domain sends, if memory is ample.
+  void check_copy(const runtime::Address& address, std::uint32_t sender) {
+    expect(++watches_[sender].copies_sent[address] <= most_copies_sent,
+           "a domain sent too many copies of a value");
+  }
 
  private:
+  static constexpr std::uint32_t most_copies_sent = 40;  // see docs/architecture.md
+
   using Address = runtime::Address;
   using Cell = runtime::Cell;
 
@@ -36,6 +43,7 @@ class Monitor {
   struct Watch {
     std::vector<Shadow> shadows;
     std::size_t steps_to_skip = 0;
+    boost::unordered_flat_map<Address, std::uint32_t, Hash> copies_sent;
   };
 
   void check_value(Cell& cell, Shadow& shadow);

@@ -25,6 +25,7 @@ Settings hostile_settings(std::uint64_t seed, bool with_faults) {
   Settings settings{.seed = seed,
                     .domains = draw_domains(dice),
                     .shape = {dice.between(1, 3), dice.between(1, 3)},
+                    .domains_on_a_machine = seed % 4 == 0 ? 3U : 1U,
                     .uneven = true};
   if (settings.domains > 6) settings.shape.nodes = 1;
   settings.network = {.latency = dice.among<Duration>({2us, 20us, 100us, 600us}),

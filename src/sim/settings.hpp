@@ -83,6 +83,7 @@ struct Settings {
   std::uint64_t seed = 1;
   std::uint32_t domains = 4;
   runtime::Topology::Shape shape;
+  std::uint32_t domains_on_a_machine = 1;  // which only the overlay knows
   bool uneven = false;     // domains have up to `shape`, and each attempt has its own number of them
   bool attrition = false;  // instead, most stay from one attempt to the next, and a few leave or join
   std::size_t memory_bytes = std::size_t{4} << 30;

@@ -44,7 +44,7 @@ struct Job {
 };
 
 runtime::Attempt attempt_of(Job& job, std::uint32_t number) {
-  runtime::Attempt attempt{.topology = topology_of(job.members),
+  runtime::Attempt attempt{.topology = topology_of(job.members, job.settings.domains_on_a_machine),
                            .number = number,
                            .entry = job.program.entry,
                            .arguments = job.program.arguments,
@@ -225,6 +225,8 @@ class AttemptRun {
         seen.about->home != attempt_.space_of(from)) {
       ++job_.probes[Probe::relayed_values];
     }
+    const bool has_room = settings_.memory_bytes >= Settings().memory_bytes && settings_.faults.squeezes == 0;
+    if (seen.is_copy() && settings_.monitored && has_room) monitor_.check_copy(*seen.about, from);
     if (!job_.program.watch) return {};
     if (seen.topic == Topic::release) return watch_releases(seen, runtime::ByteReader(head));
     const bool lists = seen.topic == Topic::locate || seen.topic == Topic::located;

@@ -15,7 +15,7 @@ troth_run_rarely(largest_simulation)
 add_test(NAME sim_plain_verbs COMMAND sim_test --gtest_filter=Promise*:Carried*:Subscribed*-*FewPackets*:*AWakerThat*)
 set_tests_properties(sim_plain_verbs PROPERTIES TIMEOUT 600 ENVIRONMENT TROTH_TEST_PLAIN_VERBS=1)
 
-target_sources(sim_test PRIVATE due_test.cpp foresight_test.cpp rest_test.cpp second_run_test.cpp steal_test.cpp stencil_test.cpp)
+target_sources(sim_test PRIVATE due_test.cpp foresight_test.cpp hot_test.cpp rest_test.cpp second_run_test.cpp steal_test.cpp stencil_test.cpp)
 
 add_test(NAME sim_plants COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/check-plants)
 set_tests_properties(sim_plants PROPERTIES TIMEOUT 900 PROCESSORS 2 ENVIRONMENT TROTH_BUILD=${PROJECT_BINARY_DIR})

@@ -77,9 +77,7 @@ TEST(Due, AValueDoesNotWaitForHavingBeenAskedForEarly) {
 }
 
 TEST(Due, TheChainIsNotSentToARelay) {
-  const std::uint64_t untold = Chain<false, 8, 10>::run(far_apart(20))[Probe::redirects];
-  const std::uint64_t told = Chain<true, 8, 10>::run(far_apart(20))[Probe::redirects];
-  EXPECT_LT(2 * told, untold);
+  EXPECT_EQ((Chain<true, 8, 10>::run(far_apart(20))[Probe::redirects]), 0U);
 }
 
 TEST(Due, ChangesNoResultUnderFaults) {
@@ -94,7 +92,7 @@ TEST(Due, ChangesNoResultUnderFaults) {
 
 }  // namespace shared_input
 
-// One machine keeps three budgets of values, each read by more machines than it serves in other jobs.
+// One machine keeps three budgets of values, each read by its children in the tree and by others.
 namespace widely_read {
 
 constexpr std::uint64_t values = 22;

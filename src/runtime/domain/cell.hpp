@@ -153,6 +153,7 @@ struct Link {
   // A home's value goes to its window as soon as there is one. A proxy has this if it knows that of its home.
   bool offered : 1;
   bool is_passing : 1;  // it is a link of a list or a tree, and will probably be read once
+  bool is_hot : 1;      // a proxy whose value many have asked for
   bool is_kept : 1;     // an Outlet lists it, and only that one's thread may free it
 };
 

@@ -73,7 +73,8 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   const auto ungranted = carve<std::atomic<std::uint64_t>>(rest, peers);
   const auto unclaimed_spawns = carve<std::atomic<std::uint64_t>>(rest, peers);
   const auto leases = carve<Windows::Lease>(rest, peers);
-  const auto dropped_copies = carve<std::atomic<std::uint32_t>>(rest, peers != 0 ? CacheSize::remembered : 0);
+  // A restore makes proxies even in a domain that is alone.
+  const auto dropped_copies = carve<std::atomic<CacheSize::Past>>(rest, CacheSize::remembered);
   Routes* const routes = peers != 0 ? carve<Routes>(rest, 1).data() : nullptr;
   const bool has_relays = Overlay(attempt.topology.domains(), index).has_relays();
   const auto relays =
@@ -87,32 +88,30 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   const std::size_t heap_bytes = (rest.size() - home_words * sizeof(Window::Word)) / page * page;
   const std::span homes(reinterpret_cast<Window::Word*>(rest.subspan(heap_bytes).data()), home_words);
   memory::Heap& heap = memory::Heap::create(rest.first(heap_bytes));
-  return *new (domain)
-      Domain{.attempt = attempt,
-             .index = index,
-             .space = attempt.space_of(index),
-             .clock = clock,
-             .signals = signals,
-             .region = zeroed,
-             .heap = heap,
-             .kinds = kinds,
-             .routes = routes,
-             .profiles = profiles,
-             .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
-             .bindings = Bindings(bindings),
-             .cells = CellTable(cells, cell_pages),
-             .scheduler = Scheduler(threads, shape.nodes, signals),
-             .budget = Budget(budget_bytes, *domain),
-             .store = {.resting = resting},
-             .windows = Windows(index, homes, relays, leases),
-             .links = {.index = LinkIndex(cells.data()),
-                       .owed = owed,
-                       .cache_size = CacheSize(budget_bytes, dropped_copies)},
-             .uplink = {.ports = ports,
-                        .transits = transits,
-                        .unclaimed = unclaimed,
-                        .ungranted = ungranted,
-                        .unclaimed_spawns = unclaimed_spawns}};
+  return *new (domain) Domain{
+      .attempt = attempt,
+      .index = index,
+      .space = attempt.space_of(index),
+      .clock = clock,
+      .signals = signals,
+      .region = zeroed,
+      .heap = heap,
+      .kinds = kinds,
+      .routes = routes,
+      .profiles = profiles,
+      .logical_machines = LogicalMachines(attempt.topology, logical_machines, logical_of_domain),
+      .bindings = Bindings(bindings),
+      .cells = CellTable(cells, cell_pages),
+      .scheduler = Scheduler(threads, shape.nodes, signals),
+      .budget = Budget(budget_bytes, *domain),
+      .store = {.resting = resting},
+      .windows = Windows(index, homes, relays, leases),
+      .links = {.index = LinkIndex(cells.data()), .owed = owed, .cache_size = CacheSize(dropped_copies)},
+      .uplink = {.ports = ports,
+                 .transits = transits,
+                 .unclaimed = unclaimed,
+                 .ungranted = ungranted,
+                 .unclaimed_spawns = unclaimed_spawns}};
 }
 
 void Domain::fail(std::string_view message) {

@@ -33,10 +33,12 @@ struct LinkDetails
   }
 
   Cell& cell;
-  Instant lingers_until;
+  Instant lingers_since;
   std::uint32_t stale_drops = 0;  // threads that dropped the last reference, and that a new handle overtook
   std::int32_t children = 0;      // proxies that attached through this relay and have not yet released
   std::uint32_t copy_bytes = 0;   // what the budget counts as evictable
+  std::uint8_t lingerings = 0;    // how often its weight has lingered and then gone home, up to a few
+  bool came_again = false;        // its copy had been dropped from the cache
   bool listed = false;            // it is on one of the lists
   // When the value's head last came: how much of its buffers was here already, and the largest named one that
   // was not. These three are read without the lock.
@@ -45,6 +47,9 @@ struct LinkDetails
   std::atomic<std::uint64_t> lacked_name{0};  // a hash
   Spread spread;                              // once it has gone to a second place
   Service service;                            // beyond the first copy or the set
+  // See promise/husks.hpp. The sum of the seeds passes up to the home.
+  Export* husk = nullptr;
+  std::uint64_t borrowed = 0;
 
   // A home's; see promise/cold_window.hpp.
   std::uint32_t ended_reads = 0;

@@ -21,6 +21,8 @@ struct alignas(64) OwedReleases {
 };
 
 struct Links {
+  static constexpr std::size_t stays = 5;  // see promise/copy_cache.cpp
+
   LinkIndex index;
   const std::span<OwedReleases> owed;  // one for each port
   // While the attempt is being restored, proxies have no Locator yet, so no value can be written out.
@@ -31,12 +33,13 @@ struct Links {
 
   alignas(64) std::atomic<std::uint32_t> owing{0};  // how many of `owed` are not empty, or are being posted
   alignas(64) SpinLock lists_lock;                  // guards these four
-  LinkList lingering;
-  LinkList lingering_long;
-  LinkList cached;  // oldest first
+  std::array<LinkList, stays> lingering;            // by how long
+  LinkList cached;                                  // oldest first
+  LinkList cached_again;                            // the same, for those that came again
   LinkList copies;  // used proxies that have a value, the first to be evicted last
   std::atomic<std::size_t> lingering_count{0};
-  std::atomic<std::size_t> cached_bytes{0};
+  std::atomic<std::size_t> cached_bytes{0};  // of both lists
+  std::atomic<std::size_t> cached_again_bytes{0};
 };
 
 }  // namespace troth::runtime

@@ -48,7 +48,7 @@ class Overlay {
 
   Overlay(std::uint32_t domains, DomainIndex self) : domains_(domains), self_(self) {}
 
-  // Requires: this domain is not `root`.
+  // For waves. Requires: this domain is not `root`.
   [[nodiscard]] DomainIndex parent(DomainIndex root) const {
     const std::uint32_t rank = (self_ + domains_ - root) % domains_;
     return ((rank - 1) / radix + root) % domains_;
@@ -67,5 +67,26 @@ class Overlay {
   std::uint32_t domains_;
   DomainIndex self_;
 };
+
+// The parent of `self` in the tree of a home's values. Nodes that share a machine and no memory have a tree
+// of their own, so a value enters each machine once. Requires: `self` is not the home.
+inline DomainIndex relay_for(const Topology& topology, DomainIndex self, DomainIndex home) {
+  const std::uint32_t machines = topology.machines();
+  // The node by which a value enters has children in both trees.
+  const std::uint32_t radix =
+      machines == 1 || machines == topology.domains() ? Overlay::radix : Overlay::radix / 2;
+  const auto parent = [radix](std::uint32_t count, std::uint32_t child, std::uint32_t root) {
+    return (((child + count - root) % count - 1) / radix + root) % count;
+  };
+  const std::uint32_t home_machine = topology.machine_of(home);
+  const auto entry_of = [&](std::uint32_t machine) {
+    const auto [first, count] = topology.domains_of(machine);
+    return machine == home_machine ? home : first + home % count;
+  };
+  const std::uint32_t own = topology.machine_of(self);
+  if (self == entry_of(own)) return entry_of(parent(machines, own, home_machine));
+  const auto [first, count] = topology.domains_of(own);
+  return first + parent(count, self - first, entry_of(own) - first);
+}
 
 }  // namespace troth::runtime

@@ -24,9 +24,18 @@ class Topology {
     std::uint32_t columns = 1;
   };
 
-  explicit Topology(std::vector<Shape> domains);
+  struct Range {
+    DomainIndex first = 0;
+    std::uint32_t count = 0;
+  };
+
+  // `keys` has one for each domain, which neighbours on one machine share. If empty, none do.
+  explicit Topology(std::vector<Shape> domains, const std::vector<std::size_t>& keys = {});
 
   [[nodiscard]] std::uint32_t domains() const { return static_cast<std::uint32_t>(shapes_.size()); }
+  [[nodiscard]] std::uint32_t machines() const { return static_cast<std::uint32_t>(machines_.size()); }
+  [[nodiscard]] std::uint32_t machine_of(DomainIndex domain) const { return machine_of_[domain]; }
+  [[nodiscard]] Range domains_of(std::uint32_t machine) const { return machines_[machine]; }
   // At most a quarter of the logical machines are vacant; see logical_machines.hpp.
   [[nodiscard]] std::uint32_t most_logical_machines() const { return domains() + domains() / 3; }
   [[nodiscard]] const Shape& shape(DomainIndex domain) const { return shapes_[domain]; }
@@ -39,7 +48,9 @@ class Topology {
  private:
   std::vector<Shape> shapes_;
   std::vector<std::uint32_t> first_node_;  // by domain
-  std::vector<Grid> grids_;                // by number of logical machines
+  std::vector<std::uint32_t> machine_of_;  // by domain
+  std::vector<Range> machines_;
+  std::vector<Grid> grids_;  // by number of logical machines
 };
 
 }  // namespace troth::runtime

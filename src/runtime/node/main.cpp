@@ -116,9 +116,13 @@ std::string draft_prefix() {
 Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> arguments, detail::Entry entry) {
   std::vector<Topology::Shape> shapes;
   shapes.reserve(launch.domains.size());
-  for (const launch::Domain& domain : launch.domains) shapes.push_back({domain.nodes, domain.workers});
-  Attempt attempt{Topology(std::move(shapes)),    launch.attempt, entry, std::move(arguments),
-                  !launch.checkpoint_dir.empty(), std::nullopt};
+  std::vector<std::size_t> machines;
+  for (const launch::Domain& domain : launch.domains) {
+    shapes.push_back({domain.nodes, domain.workers});
+    machines.push_back(std::hash<std::string>()(domain.machine));
+  }
+  Attempt attempt{Topology(std::move(shapes), machines), launch.attempt, entry, std::move(arguments),
+                  !launch.checkpoint_dir.empty(),        std::nullopt};
   if (launch.control_fd >= 0) attempt.inputs = launch.inputs;
   if (launch.control_fd < 0) attempt.direct_inputs = inputs_of_command(attempt.arguments);
   attempt.input_checksums = launch.input_checksums;

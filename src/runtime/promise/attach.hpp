@@ -2,6 +2,7 @@
 // until the value is set, and the late read, which the agent answers at once.
 #pragma once
 
+#include "runtime/promise/dataflow.hpp"
 #include "runtime/promise/directory.hpp"
 
 namespace troth::runtime {
@@ -10,7 +11,7 @@ namespace troth::runtime {
 struct Attach {
   // Requires: the link's lock.
   static Attach of(const Directory& directory, Link& link) {
-    return {directory.seed_of(link), link.priority, link.peer, link.by_tree, !link.offered};
+    return {directory.seed_of(link), link.priority, link.peer, link.by_tree, !link.offered, link.is_hot};
   }
 
   std::uint64_t seed = 0;  // of the Shares of the value's handles
@@ -18,10 +19,11 @@ struct Attach {
   Peer source = nobody;  // the home or a relay
   bool by_tree = false;
   bool may_be_dormant = false;
+  bool is_hot = false;
 };
 
 // Asks for the value of a proxy, unless it is here or someone has. The attach holds a reference.
-void attach_proxy(ThreadContext& context, Cell& proxy, std::int64_t priority);
+void attach_proxy(Dataflow& context, Cell& proxy, std::int64_t priority);
 // Posts an attach that has been turned away again. `source` is nobody to leave the choice to the link.
 void attach_again(ThreadContext& context, Cell& proxy, Peer source);
 // For an attach that has its value. A relay keeps its window open until then.

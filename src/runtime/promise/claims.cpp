@@ -56,7 +56,7 @@ void Claims::claim(Cell& proxy) {
   Peer to = heir_of(proxy.address);
   if (directory.lock(proxy)->wide) {
     if (!relayed_.try_emplace(&proxy).second) return;
-    to = directory.overlay().parent(to);
+    to = directory.relay_to(to);
   }
   outbox_to(to).claims.push_back(&proxy);
 }

@@ -1,13 +1,25 @@
 #include "runtime/promise/copy_cache.hpp"
 
 #include "base/plant.hpp"
+#include "runtime/promise/export.hpp"
 #include "runtime/promise/look_ahead.hpp"
 
 namespace troth::runtime {
 namespace {
 
-// If a hot value's readers come and go, each release by a leaf would climb the whole tree.
-constexpr std::chrono::milliseconds long_linger{250};
+using namespace std::chrono_literals;
+
+// Each time that a proxy comes back it lingers longer, or readers that come and go would each cost a release.
+// But much waits for a job to be quiet, so a domain that has been idle for a while is quicker.
+struct Stay {
+  Duration time;
+  Duration if_idle;
+};
+constexpr std::array<Stay, Links::stays> stays{
+    {{10ms, 10ms}, {40ms, 10ms}, {4s, 10ms}, {250ms, 250ms}, {4s, 250ms}}};
+constexpr std::size_t first_hot_stay = 3;  // the release of a hot value's leaf climbs the whole tree
+
+constexpr std::size_t largest_cache_bytes = std::size_t{2} << 30;
 constexpr std::size_t most_tiny_copies = 2048;
 constexpr std::size_t budget_for_a_tiny_copy = std::size_t{64} << 10;
 
@@ -19,8 +31,20 @@ std::uint32_t bytes_of(Link& link) { return cell_of(link).value_bytes.load(std::
 // Even a small copy is charged two pages, which bounds the size of the table.
 std::size_t cache_charge(Link& link) { return std::max<std::size_t>(8192, bytes_of(link)); }
 
+bool has_husk(const Cell& cell) {
+  const LinkDetails* const details = cell.link.details.load(relaxed);
+  return details != nullptr && details->husk != nullptr;
+}
+
 // A copy that holds handles would keep their promises alive.
 bool is_cacheable(const Cell& cell) { return cell.is_set() && cell.value->handle_count == 0; }
+
+// The caller must release it, once it has unlocked the link.
+Parcel* take_copy(Cell& cell) {
+  const std::lock_guard hold(cell.lock);
+  if (cell.value != nullptr) cell.state.store(0);
+  return std::exchange(cell.value, nullptr);
+}
 
 bool is_being_read(Cell& cell) {
   const std::lock_guard hold(cell.lock);
@@ -40,7 +64,10 @@ void CopyCache::unlist(Link& link) {
   LinkDetails* const details = link.details.load(relaxed);
   if (details == nullptr || !std::exchange(details->listed, false)) return;
   if (link.state == Link::State::lingering) links_.lingering_count.fetch_sub(1);
-  if (link.state == Link::State::cached) links_.cached_bytes.fetch_sub(cache_charge(link));
+  if (link.state == Link::State::cached) {
+    links_.cached_bytes.fetch_sub(cache_charge(link));
+    if (details->came_again) links_.cached_again_bytes.fetch_sub(cache_charge(link));
+  }
   const std::lock_guard hold(links_.lists_lock);
   details->unlink();
 }
@@ -66,7 +93,7 @@ void CopyCache::count_copy(LinkDetails& details, std::uint32_t bytes) {
 }
 
 void CopyCache::list_copy(Link& link) {
-  if (bytes_of(link) <= tiny_value_bytes || !cell_of(link).is_set()) return;
+  if (bytes_of(link) <= tiny_value_bytes || !(cell_of(link).is_set() || has_husk(cell_of(link)))) return;
   LinkDetails& details = Directory(context_).details(link);
   if (details.listed) return;
   count_copy(details, details.own_bytes());
@@ -90,23 +117,44 @@ bool CopyCache::linger(Link& link) {
   if (links_.hurried.load() || (may_be_once && !link.wide)) return false;
   Directory directory(context_);
   if (!directory.make_findable(link)) return false;
-  // A proxy with no copy is forgotten when it releases, so it cannot know whether it has done so before.
-  const bool for_long = link.wide && (link.has_released || !cell.is_set());
+  LinkDetails& details = directory.details(link);
+  if (details.lingerings == 0)
+    details.lingerings = links_.cache_size.past_of(hash_of(cell.address)).lingerings;
+  const bool is_hot = (link.wide || link.is_hot) && (link.has_released || !cell.is_set());
+  const std::size_t stay = is_hot ? first_hot_stay + (details.lingerings != 0 ? 1 : 0)
+                                  : std::min<std::size_t>(details.lingerings, first_hot_stay - 1);
   link.state = Link::State::lingering;
-  directory.details(link).lingers_until = domain_.clock.now() + (for_long ? long_linger : linger_time);
+  details.lingers_since = domain_.clock.now();
   links_.lingering_count.fetch_add(1);
-  list(link, for_long ? links_.lingering_long : links_.lingering, false);
+  list(link, links_.lingering.at(stay), false);
   return true;
+}
+
+void CopyCache::forget(LockedLink link, bool had_copy) {
+  const LinkDetails* const details = link->details.load(relaxed);
+  const std::uint32_t lingerings = details != nullptr ? details->lingerings : 0;
+  if (had_copy || lingerings != 0)
+    links_.cache_size.remember(hash_of(link.cell().address), lingerings, had_copy);
+  Directory(context_).destroy(std::move(link));
 }
 
 void CopyCache::keep(LockedLink link) {
   Directory directory(context_);
-  if (!is_cacheable(link.cell())) return directory.destroy(std::move(link));
-  if (bytes_of(*link) <= tiny_value_bytes) return keep_tiny(std::move(link));
-  if (!directory.make_findable(*link)) return directory.destroy(std::move(link));
+  Cell& cell = link.cell();
+  const bool is_husked = has_husk(cell);
+  if (!is_husked && !is_cacheable(cell)) return forget(std::move(link), false);
+  // A thread that lists it as tiny is the only one that may free it.
+  if (link->is_kept || (!is_husked && !link->is_hot && bytes_of(*link) <= tiny_value_bytes))
+    return keep_tiny(std::move(link));
+  if (!directory.make_findable(*link)) return forget(std::move(link), false);
   link->state = Link::State::cached;
+  const bool came_again = directory.details(*link).came_again;
   links_.cached_bytes.fetch_add(cache_charge(*link));
-  list(*link, links_.cached, false);
+  if (came_again) links_.cached_again_bytes.fetch_add(cache_charge(*link));
+  list(*link, came_again ? links_.cached_again : links_.cached, false);
+  Parcel* const copy = is_husked ? take_copy(cell) : nullptr;
+  link.unlock();
+  if (copy != nullptr) context_.release(*copy);
 }
 
 // Each thread has its own share of these, and frees its oldest a batch at a time.
@@ -146,44 +194,58 @@ void CopyCache::revive(Link& link) {
 
 bool CopyCache::uncache_oldest() {
   if (links_.cached_bytes.load() == 0) return false;
-  LockedLink link = take([&] { return links_.cached.empty() ? nullptr : &links_.cached.front(); });
+  LockedLink link = take([&] {
+    LinkList& list = links_.cached.empty() ? links_.cached_again : links_.cached;
+    return list.empty() ? nullptr : &list.front();
+  });
   if (!link) return false;
-  links_.cache_size.note_dropped(hash_of(link.cell().address));
-  Directory(context_).destroy(std::move(link));
+  forget(std::move(link), true);
   return true;
 }
 
+// While half of the budget is free, those that came again stay, and leave the others their first room.
+bool CopyCache::is_overfull() const {
+  const Budget& budget = domain_.budget;
+  const std::size_t share = std::min(largest_cache_bytes, budget.limit() / 8);
+  std::size_t room = std::min(share, links_.cache_size.bytes());
+  if (budget.used() <= budget.limit() / 2)
+    room = std::max(room, links_.cached_again_bytes.load() + std::min(share, CacheSize::smallest));
+  return links_.cached_bytes.load() > room || budget.is_short();
+}
+
 void CopyCache::evict(LockedLink link) {
-  count_copy(*link->details.load(relaxed), 0);
+  LinkDetails& details = *link->details.load(relaxed);
+  count_copy(details, 0);
   Cell& cell = link.cell();
   // The conductor would fetch the job's result again and again, and never see it.
   if (cell.address == root_address && !planted<"result-evicted">) return;
   link->evicted = true;
-  Parcel* copy = nullptr;
-  {
-    const std::lock_guard hold(cell.lock);
-    copy = std::exchange(cell.value, nullptr);
-    if (planted<"eviction-ends-attach">) cell.wanted.store(false);
-    if (copy != nullptr) cell.state.store(0);
-  }
+  if (planted<"eviction-ends-attach">) cell.wanted.store(false);
+  Parcel* const copy = take_copy(cell);
+  Export* const husk = std::exchange(details.husk, nullptr);
   link.unlock();
   if (copy != nullptr) context_.release(*copy);
+  if (husk != nullptr) husk->destroy(context_);
 }
 
-void CopyCache::tend(Instant now) {
+void CopyCache::tend(Instant now, bool is_idle) {
   const Budget& budget = domain_.budget;
   const bool at_once = links_.hurried.load() || budget.is_short();
-  for (LinkList* const list : {&links_.lingering, &links_.lingering_long}) {
+  for (std::size_t stay = 0; stay < stays.size(); ++stay) {
+    LinkList& list = links_.lingering.at(stay);
+    const Duration time = is_idle ? stays.at(stay).if_idle : stays.at(stay).time;
     const auto due = [&] {
-      return !list->empty() && (at_once || list->front().lingers_until <= now) ? &list->front() : nullptr;
+      return !list.empty() && (at_once || list.front().lingers_since + time <= now) ? &list.front() : nullptr;
     };
     while (links_.lingering_count.load() != 0) {
       LockedLink link = take(due);
       if (!link) break;
+      std::uint8_t& lingerings = link->details.load(relaxed)->lingerings;
+      if (lingerings < most_lingerings) ++lingerings;
       Directory(context_).retire(std::move(link));
     }
   }
-  while ((links_.cached_bytes.load() > links_.cache_size.bytes() || budget.is_short()) && uncache_oldest()) {
+  while (is_overfull() && uncache_oldest()) {
   }
   make_room(0);
 }

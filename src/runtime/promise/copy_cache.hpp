@@ -2,7 +2,8 @@
 //
 // A copy that tasks still have handles to may be *evicted*, and is fetched again when one needs it. A proxy
 // with no handles may *linger* with its weight, in case another comes. After that its copy is *cached*: a
-// value never changes and an address is never reused, so a copy needs no weight.
+// value never changes and an address is never reused, so a copy needs no weight. One that holds futures is
+// cached as a husk; see husks.hpp.
 #pragma once
 
 #include "runtime/promise/directory.hpp"
@@ -13,6 +14,7 @@ namespace troth::runtime {
 class CopyCache {
  public:
   static constexpr std::chrono::milliseconds linger_time{10};
+  static constexpr std::uint8_t most_lingerings = 3;  // that are counted
 
   explicit CopyCache(ThreadContext& context)
       : context_(context), domain_(context.domain()), links_(domain_.links) {}
@@ -24,7 +26,7 @@ class CopyCache {
   void make_room(std::size_t bytes);
 
   // Returns weight that has lingered long enough, and evicts what the budget has no room for.
-  void tend(Instant now);
+  void tend(Instant now, bool is_idle);
   // From now on weight goes home at once.
   void hurry() { links_.hurried.store(true); }
 
@@ -44,6 +46,8 @@ class CopyCache {
   void unlist(Link& link);
   void list_copy(Link& link);
   void keep_tiny(LockedLink link);
+  void forget(LockedLink link, bool had_copy);
+  [[nodiscard]] bool is_overfull() const;
   bool uncache_oldest();
   void evict(LockedLink link);
 

@@ -51,7 +51,7 @@ LockedLink Directory::new_link(LockedLink link) {
   link->indexed = link->held = link->wide = link->by_tree = link->has_passed = link->has_received = false;
   link->has_released = link->is_child = link->evicted = link->offered = link->is_kept = link->is_passing =
       false;
-  link->is_half_met = link->is_subscribed = false;
+  link->is_half_met = link->is_subscribed = link->is_hot = false;
   link->open = true;
   // Release: whoever sees the bit as it drops the last reference sees the link.
   link.cell().references.fetch_or(linked_bit, std::memory_order_release);
@@ -189,7 +189,7 @@ void Directory::add_children(Link& link, std::int32_t change) {
 
 void Directory::count(Link& link, Service service) {
   details(link).service.add(service);
-  links_.burden.relay.include(service_of(link));
+  if (cell_of(link).away) links_.burden.relay.include(service_of(link));
 }
 
 void Directory::count_copy(Link& link) {
@@ -357,11 +357,12 @@ void Directory::on_wanted(const Message& message) {
   }
 }
 
-void Directory::on_relayed_release(const Message& message) {
-  LockedLink link = resolve(message.address(), std::bit_cast<Locator>(message.words[2]), true);
+void Directory::on_relayed_release(Message& message) {
+  LockedLink link = resolve(message.address(), std::bit_cast<Locator>(message.words[2]));
   Cell& cell = link.cell();
   // Weight that came up the tree goes on up it.
-  widen(*link);
+  if (cell.away) widen(*link);
+  details(*link).borrowed += message.in.get<std::uint64_t>();
   add_weight(*link, message.words[3]);
   if (message.subject != 0) add_children(*link, -1);
   count(*link, {.operations = 1});
@@ -388,7 +389,12 @@ void Directory::retire(LockedLink link) {
   const bool can_wait = cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes &&
                         (cell.value->handle_count == 0 || link->is_passing);
   const bool was_child = link->is_child;
-  const bool by_tree = was_child || (link->wide && overlay().is_large());
+  LinkDetails* const details = link->details.load(relaxed);
+  const std::uint64_t borrowed = details != nullptr ? std::exchange(details->borrowed, 0) : 0;
+  require(borrowed == 0 || release.weight != 0, "a proxy with no weight has borrowed");
+  const bool is_frequent = (link->is_hot && link->has_released) ||
+                           (details != nullptr && details->lingerings == CopyCache::most_lingerings);
+  const bool by_tree = was_child || (overlay().has_relays() && (link->wide || is_frequent));
   const bool owes = release.weight != 0 || was_child;
   link->is_child = false;
   link->has_released = link->has_released || owes;
@@ -396,12 +402,14 @@ void Directory::retire(LockedLink link) {
   if (!owes) return;
 
   // A relay adds its children's weight to its own, so the home hears from few.
-  const Peer to = by_tree ? overlay().parent(release.home.domain) : release.home.domain;
+  const Peer to = by_tree ? relay_to(release.home.domain) : release.home.domain;
   Releases releases(context_);
-  if (to == release.home.domain) return can_wait ? releases.owe(release) : releases.post({&release, 1});
+  if (to == release.home.domain && borrowed == 0)
+    return can_wait ? releases.owe(release) : releases.post({&release, 1});
   rma::Chain chain;
-  chain.notify({tag_of(Topic::relayed_release, was_child ? 1 : 0),
-                {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}});
+  chain.deliver({tag_of(Topic::relayed_release, was_child ? 1 : 0),
+                 {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}},
+                std::array{Bytes(std::as_bytes(std::span(&borrowed, 1)))});
   context_.outlet().post(to, chain, releases.delivery());
 }
 
@@ -423,8 +431,10 @@ void Directory::close_window(Cell& cell) {
   if (cell.link.subscriber != 0) service.add({.operations = 1, .copies_sent = 1});
   service.add({direct + by_tree + copies + count_in(Field::releases), copies});
   links_.burden.home.include(service);
-  if (cell.link.details.load(relaxed) != nullptr) ColdWindow(context_, cell.link).discard();
-  if (cell.value != nullptr) Publisher(context_).withdraw(window, *cell.value);
+  const LinkDetails* const details = cell.link.details.load(relaxed);
+  if (details != nullptr) ColdWindow(context_, cell.link).discard();
+  if (cell.value != nullptr)
+    Publisher(context_).withdraw(window, *cell.value, details != nullptr ? details->borrowed : 0);
   domain_.windows.vacate(context_, cell.locator);
 }
 
@@ -446,6 +456,7 @@ void Directory::free_details(Link& link) {
   LinkDetails* const details = link.details.load(relaxed);
   if (details == nullptr) return;
   CopyCache(context_).count_copy(*details, 0);
+  if (details->husk != nullptr) details->husk->destroy(context_);
   link.details.store(nullptr, relaxed);
   details->~LinkDetails();
   context_.deallocate(details, sizeof(LinkDetails));

@@ -40,6 +40,10 @@ class Directory {
 
   [[nodiscard]] Overlay overlay() const { return {domain_.attempt.topology.domains(), domain_.index}; }
 
+  [[nodiscard]] Peer relay_to(Peer home) const {
+    return relay_for(domain_.attempt.topology, domain_.index, home);
+  }
+
   [[nodiscard]] ThreadContext& context() const { return context_; }
   // The next parcel is the arguments of this task, whose handles may be subscribed.
   void allow_subscriptions(const TaskSpec& task) { subscribing_ = &task; }
@@ -95,7 +99,7 @@ class Directory {
   void on_dropped(Cell& cell);
   void on_wanted(const Message& message);
   void on_release(Message& message);
-  void on_relayed_release(const Message& message);
+  void on_relayed_release(Message& message);
 
   // For a proxy with no references that is on no list. retire() passes on its weight and may keep its copy.
   void retire(LockedLink link);

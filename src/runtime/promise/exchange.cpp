@@ -5,6 +5,7 @@
 #include "runtime/promise/carried.hpp"
 #include "runtime/promise/cold_window.hpp"
 #include "runtime/promise/copy_cache.hpp"
+#include "runtime/promise/husks.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"
 #include "runtime/promise/subscriptions.hpp"
@@ -15,7 +16,11 @@ namespace {
 // Less would save nothing beside the head, which has come already.
 constexpr std::size_t least_declined_bytes = inline_body_bytes;
 
+// A smaller value with futures in it is mostly a link of a list or a tree, and is read once unless it is hot.
+constexpr std::size_t least_husked_bytes = 4096;
+
 constexpr std::chrono::milliseconds deferred_interval{100};
+constexpr std::chrono::milliseconds long_idleness{250};
 
 struct SetHeader {
   std::uint64_t seed;
@@ -39,6 +44,8 @@ void finish_reading(Dataflow& flow, Cell& proxy, const Parcel& value, const Atta
 
 void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Attach& attach, bool was_cold = false) {
   finish_reading(flow, proxy, value, attach, was_cold);
+  if (value.handle_count != 0 && (attach.is_hot || value.total_bytes > least_husked_bytes))
+    make_husk(flow, proxy, value);
   flow.fill(proxy, value, true);
   CopyCache(flow).note_copy(proxy);
   flow.release(proxy);
@@ -49,8 +56,8 @@ void on_redirect(Dataflow& flow, const Message& message) {
   const Peer home = proxy.locator.domain;
   Directory directory(flow);
   directory.widen(*directory.lock(proxy));
-  const Overlay theirs(flow.domain().attempt.topology.domains(), message.from);
-  attach_again(flow, proxy, message.from == home ? nobody : theirs.parent(home));
+  attach_again(flow, proxy,
+               message.from == home ? nobody : relay_for(flow.domain().attempt.topology, message.from, home));
 }
 
 // Returns false, having done nothing, if the proxy has no copy.
@@ -111,6 +118,12 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   Domain& domain = flow.domain();
   Cell& proxy = attached_proxy(domain, message);
   const std::size_t head_bytes = message.in.rest().size();
+  Directory directory(flow);
+  // The seed stays in a relay's window as weight, even if it has refused.
+  if (message.from != proxy.locator.domain) {
+    const LockedLink link = directory.lock(proxy);
+    directory.add_weight(*link, -directory.seed_of(*link));
+  }
   if (head_bytes == 0) {
     leave_refusing_relay(flow, proxy, message.from);
     return on_redirect(flow, message);
@@ -121,8 +134,8 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   if (frontier != 0) domain.uplink.frontier.advance(static_cast<std::int64_t>(frontier), domain.clock);
   if (late == 0) flow.thread().attached_early.add(1);
 
-  Directory directory(flow);
   LockedLink link = directory.lock(proxy);
+  if (link->by_tree || (ordinal & count_bits) >= Overlay::radix) link->is_hot = true;
   const Attach attach = Attach::of(directory, *link);
   link->offered = true;
   directory.count_copy(*link);
@@ -135,8 +148,10 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
   if (read_carried(flow, message.in, value, shares, further) == most_carried && further == 0)
     directory.lock(proxy)->is_passing = true;
   SharedBuffers::Presence shared;
+  if ((attach.is_hot || value.total_bytes > tiny_value_bytes) &&
+      domain.links.cache_size.note_fetched(hash_of(proxy.address), value.total_bytes))
+    directory.details(*directory.lock(proxy)).came_again = true;
   if (value.total_bytes > tiny_value_bytes) {
-    domain.links.cache_size.note_fetched(hash_of(proxy.address), value.total_bytes);
     SharedBuffers(flow).use_aliases(proxy.address, value);
     shared = SharedBuffers(flow).presence(value);
     LinkDetails& details = directory.details(*directory.lock(proxy));
@@ -230,7 +245,10 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
 void Exchange::tend(Dataflow& flow, Instant now) {
   tended_at_ = now;
   relays_.tend(flow, now);
-  CopyCache(flow).tend(now);
+  const std::int64_t work = domain_.total(&WorkerState::work_nanoseconds);
+  if (std::exchange(work_, work) != work) worked_at_ = now;
+  CopyCache(flow).tend(
+      now, now >= worked_at_ + long_idleness && domain_.scheduler.is_at_rest(domain_.budget.blocked_tasks()));
   const Links& links = domain_.links;
   if (links.owing.load() != 0 && (links.hurried.load() || now >= next_releases_)) {
     next_releases_ = now + CopyCache::linger_time;

@@ -32,6 +32,8 @@ class Exchange {
   Relays relays_;
   Pulls pulls_;
   std::atomic<std::uint64_t> relays_opened_{0};
+  std::int64_t work_ = 0;  // of all tasks, when it was last tended
+  Instant worked_at_;
   Instant tended_at_;
   Instant next_releases_;
 };

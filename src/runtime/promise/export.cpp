@@ -64,6 +64,16 @@ std::vector<Block*> Export::rebind(Parcel& bulk) {
   return owners;
 }
 
+void Export::bind(Parcel& parcel) const {
+  const rma::Piece* piece = rma::pieces_of(source).data();
+  // NOLINTBEGIN(*-const-cast)
+  bind_slices(parcel, [&](std::size_t /*offset*/, Slice& slice) {
+    slice.owner = ThreadContext::retain(*const_cast<Block*>(static_cast<const Block*>(piece->owner)));
+    slice.data = const_cast<std::byte*>(piece++->data);
+  });
+  // NOLINTEND(*-const-cast)
+}
+
 void send_image(ThreadContext& context, Peer to, Topic topic, Bytes head, Parcel* parcel,
                 rma::Delivery delivery) {
   const std::size_t bulk = parcel != nullptr ? bulk_bytes(*parcel) : 0;

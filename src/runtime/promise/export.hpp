@@ -16,6 +16,8 @@ struct Export {
   void destroy(ThreadContext& context);
   // Points its pieces at the slices that the same bulk has now. Returns the references that they had.
   std::vector<Block*> rebind(Parcel& bulk);
+  // Gives its bulk to a parcel that has been read from its head.
+  void bind(Parcel& parcel) const;
   [[nodiscard]] Bytes head() const {
     return {reinterpret_cast<const std::byte*>(this + 1), source.inline_bytes};
   }

@@ -145,20 +145,20 @@ void Publisher::publish(Window window, Parcel& value, const NamedBuffers& names,
   });
 }
 
-void Publisher::withdraw(Window window, Parcel& value) {
+void Publisher::withdraw(Window window, Parcel& value, std::uint64_t borrowed) {
   // Until now the parcel has kept its promises alive, whatever their weights.
+  Directory directory(context_);
+  const auto settle = [&](Parcel& parcel, Shares& shares) {
+    for (const Handle& handle : parcel.handles()) {
+      if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
+    }
+  };
+  if (Shares shares(borrowed); borrowed != 0) settle(value, shares);
   const std::uint64_t lent = value.handle_count != 0 ? window[Field::lent].load() : 0;
-  if (lent != 0 && !planted<"lent-not-settled">) {
-    Directory directory(context_);
-    Shares shares(lent);
-    const auto settle = [&](Parcel& parcel) {
-      for (const Handle& handle : parcel.handles()) {
-        if (handle.cell != nullptr) directory.add_weight(*directory.lock(*handle.cell), -shares.next());
-      }
-    };
-    settle(value);
+  if (Shares shares(lent); lent != 0 && !planted<"lent-not-settled">) {
+    settle(value, shares);
     if (!planted<"carried-not-settled">) {
-      for (Parcel* const carried : window.pointer<Export>(Field::source)->carried()) settle(*carried);
+      for (Parcel* const carried : window.pointer<Export>(Field::source)->carried()) settle(*carried, shares);
     }
   }
   free_exports(window);

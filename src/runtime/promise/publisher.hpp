@@ -46,8 +46,8 @@ class Publisher {
   bool publish_at_relay(Cell& proxy, Parcel& value, const NamedBuffers& names, std::uint64_t progress);
   // For the waiter of a relay that has no room for the value. Until the window closes, children get no bytes.
   void refuse_at_relay(Cell& proxy);
-  // Takes the value out again. Requires: it has no reader left.
-  void withdraw(Window window, Parcel& value);
+  // Takes the value out again. `borrowed` is as in husks.hpp. Requires: it has no reader left.
+  void withdraw(Window window, Parcel& value, std::uint64_t borrowed = 0);
   void free_exports(Window window);
 
  private:

@@ -7,8 +7,8 @@
 
 namespace troth::runtime {
 
-// The proxy needs no weight of its own. The child that waits has some, and releases through here.
-Cell& Relays::on_opened(ThreadContext& context, const Message& message) {
+// The proxy may have no weight of its own. Each child leaves its seed as weight in the window.
+Cell& Relays::on_opened(Dataflow& context, const Message& message) {
   Directory directory(context);
   LockedLink link = directory.resolve(message.address(), std::bit_cast<Locator>(message.words[2]), true);
   Cell& proxy = link.cell();
@@ -82,6 +82,7 @@ void Relays::close(ThreadContext& context, std::uint32_t slot) {
       Directory directory(context);
       const LockedLink link = directory.lock(*proxy);
       const auto served = static_cast<std::uint32_t>(copy != nullptr ? window[Field::attaches].load() : 0);
+      directory.add_weight(*link, window[Field::lent].load());
       directory.add_children(*link, static_cast<std::int32_t>(window[Field::children].load()));
       directory.count(*link, {.operations = 3 * served, .copies_sent = served});
       domain_.links.burden.relayed_copies.fetch_add(served, std::memory_order_relaxed);

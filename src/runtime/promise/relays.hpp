@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "runtime/domain/thread_context.hpp"
+#include "runtime/promise/dataflow.hpp"
 
 namespace troth::runtime {
 
@@ -17,7 +17,7 @@ class Relays {
   explicit Relays(Domain& domain) : domain_(domain) {}
 
   // Returns the proxy, with a reference.
-  Cell& on_opened(ThreadContext& context, const Message& message);
+  Cell& on_opened(Dataflow& context, const Message& message);
   void on_unused(std::uint32_t slot);
   // Keeps the proxy's window open until leave(), as a child does. Returns false if it has none.
   bool enter(const Cell& proxy);

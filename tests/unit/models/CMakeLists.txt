@@ -2,6 +2,7 @@ troth_python_test(model_promise models_test.py Models.test_a_promise_between_fou
 troth_python_test(model_cell models_test.py Models.test_a_cell_inside_a_domain)
 troth_python_test(model_cut models_test.py Models.test_the_cut_of_a_checkpoint)
 troth_python_test(model_nested models_test.py Models.test_a_future_inside_a_value)
+troth_python_test(model_husk models_test.py Models.test_a_copy_from_a_husk)
 troth_python_test(model_subscribe models_test.py Models.test_a_subscription)
 troth_python_test(model_evict models_test.py Models.test_an_eviction)
 troth_python_test(model_wakes models_test.py Models.test_wakes_for_one_worker)

@@ -49,6 +49,9 @@ class Models(unittest.TestCase):
     def test_a_future_inside_a_value(self) -> None:
         self.check("promise/models/nested.pml", 250_000)
 
+    def test_a_copy_from_a_husk(self) -> None:
+        self.check("promise/models/husk.pml", 5_000)
+
     def test_a_subscription(self) -> None:
         self.check("promise/models/subscribe.pml", 300)
 
