@@ -20,7 +20,7 @@ from ._errors import Closed, UsageError
 from ._job import Job, Watcher
 from ._result import Result
 from ._session import Link, Session, find_command
-from ._solver import make_way, solvers_of
+from ._solver import solvers_of
 from ._submission import Argument, Content, FileName, Inputs, option_words, word
 
 CALM_LOOKS = 20
@@ -119,7 +119,7 @@ class Cluster:
     def _open(self, link: Link, owner: Session | None) -> None:
         self._link = link
         self._owner = owner
-        self._watcher = Watcher(lambda: make_way(link))
+        self._watcher = Watcher()
         self._unfinished: set[concurrent.futures.Future[Result]] = set()
         self._is_closing = False
 

@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 
 SHORTEST_PAUSE_SECONDS = 0.002
 LONGEST_PAUSE_SECONDS = 0.1
-QUEUED_SECONDS = 0.3
 PROGRESS_SECONDS = 0.2
 LOGGED_PROGRESS_SECONDS = 3
 
@@ -203,8 +202,7 @@ def survive(step: Callable[..., None], *arguments: object) -> None:
 class Watcher:
     """One thread for any number of jobs, which runs only while some have not ended."""
 
-    def __init__(self, while_any_is_queued: Callable[[], None]) -> None:
-        self._while_any_is_queued = while_any_is_queued
+    def __init__(self) -> None:
         self._changed = threading.Condition()
         self._jobs: list[Job] = []
         self._added_at = 0.0
@@ -228,17 +226,11 @@ class Watcher:
             thread.join()
 
     def _run(self) -> None:
-        none_queued_at = time.monotonic()
         while True:
             with self._changed:
                 jobs = list(self._jobs)
             for job in jobs:
                 survive(self._refresh, job, jobs)
-            if not any(job.report.get("waits_for") for job in jobs):
-                none_queued_at = time.monotonic()
-            elif time.monotonic() > none_queued_at + QUEUED_SECONDS:
-                survive(self._while_any_is_queued)
-                none_queued_at = time.monotonic()
             with self._changed:
                 self._jobs = [job for job in self._jobs if not job.done()]
                 if not self._jobs:

@@ -1,11 +1,8 @@
 """The client of a job that serves solves."""
 
 import contextlib
-import dataclasses
 import struct
 import threading
-import time
-from collections import OrderedDict
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, TypeVar
 
@@ -19,20 +16,14 @@ if TYPE_CHECKING:
 
 HEAD = struct.Struct("<IIIId")  # kind, bytes of an entry, rows, columns, error
 SOLVE, SOLVE_ADJOINT, MULTIPLY = range(3)
-IDLE_SECONDS = 1
 
 Self = TypeVar("Self", bound="Solver")
 
-open_solvers: OrderedDict["Solver", None] = OrderedDict()  # the one that was used last comes last
+open_solvers: dict["Solver", None] = {}
 
 
 def solvers_of(link: Link) -> list["Solver"]:
     return [solver for solver in open_solvers.copy() if solver.job._link is link]
-
-
-def make_way(link: Link) -> None:
-    """Holds one solver that is idle. A machine runs one job at a time, so it would keep the others queued for ever."""
-    any(solver._give_way() for solver in solvers_of(link))
 
 
 def as_doubles(columns: "NDArray[Any]", dtype: "DTypeLike") -> "NDArray[Any]":
@@ -45,16 +36,6 @@ def as_doubles(columns: "NDArray[Any]", dtype: "DTypeLike") -> "NDArray[Any]":
                 abs(doubles - columns).max(axis=0) > 2.0**-52 * abs(columns).max(axis=0)):
             raise Refused("a column of the array is beyond the range of a double")
     return doubles
-
-
-@dataclasses.dataclass
-class Use:
-    """What the Solvers of one job share."""
-
-    lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
-    last: float = dataclasses.field(default_factory=time.monotonic)
-    may_be_held: bool = False  # a hold that failed may have arrived
-    is_held: bool = False
 
 
 class Solver:
@@ -71,10 +52,8 @@ class Solver:
         self.error = 0.0  # a bound on the relative error of the last result's worst column
         self._sent = 0
         self._unconfirmed: bytes | None = None
-        # An earlier run of a script that names its job may have left it held, or still saving its work for that.
-        was_held = job.report.get("held", False) and job.state in ("queued", "running", "held")
-        self._use: Use = next((other._use for other in solvers_of(job._link) if other.job.id == job.id),
-                              Use(may_be_held=was_held))
+        twins = [other for other in solvers_of(job._link) if other.job.id == job.id]
+        self._lock: threading.Lock = twins[0]._lock if twins else threading.Lock()
         open_solvers[self] = None
         try:
             with self._turn():
@@ -148,16 +127,10 @@ class Solver:
 
     @contextlib.contextmanager
     def _turn(self) -> Iterator[None]:
-        with self._use.lock:
-            try:
-                open_solvers.move_to_end(self)
-            except KeyError:
-                raise Closed("this Solver has been closed, or its Cluster has been shut down") from None
-            if self._use.may_be_held:
-                self.job.resume()
-                self._use.may_be_held = self._use.is_held = False
+        with self._lock:
+            if self not in open_solvers:
+                raise Closed("this Solver has been closed, or its Cluster has been shut down")
             yield
-            self._use.last = time.monotonic()
 
     def _send(self, request: bytes) -> None:
         # One that was interrupted may have arrived, so no other can have its number.
@@ -182,17 +155,3 @@ class Solver:
 
     def _answer(self) -> bytes:
         return self.job.read(f"answer-{self._sent}")
-
-    def _give_way(self) -> bool:
-        if not self._use.lock.acquire(blocking=False):
-            return False
-        try:
-            if self._use.is_held or self.job.done() or time.monotonic() < self._use.last + IDLE_SECONDS:
-                return False
-            self._use.may_be_held = True
-            with contextlib.suppress(Error):
-                self.job.hold()
-                self._use.is_held = True
-            return True
-        finally:
-            self._use.lock.release()

@@ -517,6 +517,8 @@ std::string Connection::receive_some() { return socket_->read_some(); }
 
 void Connection::send_bytes(std::string_view bytes) { socket_->write(bytes); }
 
+void Connection::receive_into(std::span<char> room) { socket_->read(asio::buffer(room.data(), room.size())); }
+
 void Connection::receive_bytes(std::uint64_t count, const Sink& sink) {
   std::string chunk;
   for (; count > 0; count -= chunk.size()) {

@@ -127,6 +127,7 @@ class Connection {
 
   void send_bytes(std::string_view bytes);
   void receive_bytes(std::uint64_t count, const Sink& sink);
+  void receive_into(std::span<char> room);
 
   // Turns the connection into a two-way stream of messages, until either side closes it.
   void stream(const std::function<void(Json)>& on_message);

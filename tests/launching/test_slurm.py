@@ -106,6 +106,19 @@ class SwitchesTest(SlurmTest):
         self.await_end()
 
 
+class DriverTest(SlurmTest):
+    def test_the_first_task_runs_the_program_once_and_its_calls_use_every_node(self) -> None:
+        (self.home / "orders").write_text("calls\nfib sum 20\nget sum\nemit note\n")
+        program = "sh -c 'clerk <orders; troth jobs --json --dir $TROTH_CLUSTER >jobs; exit 5'"
+        step = self.ada(f"{SRUN} --nodes=3 troth drive --workers 1 -- {program}")
+        self.assertEqual((step.returncode, step.stdout.split()), (5, ["ok", "ok", "6765", "ok"]), step.stderr)
+        jobs = json.loads((self.home / "jobs").read_text())
+        self.assertEqual([(job["state"], job["machines"]) for job in jobs], [("done", 3)])
+        self.assertEqual((self.home / "note").read_text(), "note")
+        for node in ("n1", "n2", "n3"):
+            eventually("only Slurm runs", lambda: not self.lab("sh", "root", node, "pgrep -u ada").stdout)
+
+
 class StepsTest(SlurmTest):
     def test_the_tasks_run_one_job_and_leave_it_in_the_users_folder(self) -> None:
         step = self.step("-- guest files a")

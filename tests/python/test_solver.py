@@ -164,23 +164,16 @@ class ServiceTest(SolverTest):
         for solver, scale in ((again, 2), (one, 4), (again, 8)):
             np.testing.assert_array_equal(solver.solve(np.full(300, scale)), scale * first)
 
-    def test_a_named_job_goes_on_though_the_script_that_held_it_has_died(self):
+    def test_a_named_job_goes_on_though_the_script_that_used_it_has_died(self):
         cluster = self.cluster()
         dead = troth.bem.factor(cluster, seafloor=300, id="bay")
         first = dead.solve(np.ones(300))
         cluster.submit("troth-bem", "--seafloor=9").result(PATIENCE_SECONDS)
-        with dead._use.lock:
+        with dead._lock:
             del troth._solver.open_solvers[dead]
         again = troth.bem.factor(cluster, seafloor=300, id="bay")
         self.assertNotEqual(again.job.state, "held")
         np.testing.assert_array_equal(again.solve(np.full(300, 2)), 2 * first)
-
-    def test_a_hold_that_failed_is_tried_again(self):
-        cluster = self.cluster()
-        lu = troth.bem.factor(cluster, seafloor=300)
-        with mock.patch.object(lu.job, "hold", wraps=lu.job.hold, side_effect=[troth.Error("lost"), mock.DEFAULT]):
-            cluster.submit("troth-bem", "--seafloor=9").result(PATIENCE_SECONDS)
-        self.assertTrue(lu.solve(np.ones(300)).any())
 
     def test_idle_solvers_make_way_for_other_jobs_and_for_a_shutdown(self):
         with self.cluster() as cluster:

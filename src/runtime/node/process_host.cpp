@@ -187,7 +187,7 @@ void ProcessHost::obey(const nlohmann::json& order) {
         housekeeper.mail_answered(serial, type == "mail_ready");
     });
   } else if (type == "synced") {
-    desk_->note_synced(order.at("epoch"));
+    if (desk_) desk_->note_synced(order.at("epoch"));
   } else if (type == "ask") {
     const nlohmann::json& what = order.at("what");
     nlohmann::json answer = what.contains("libraries")

@@ -117,6 +117,11 @@ void try_calls(troth::driver& cluster) {
   expect(doubled.get()[299'999] == 599'998, "a buffer that was changed after the call");
   expect(cluster.call<twice>(buffer<double>()).get().empty(), "an empty buffer");
 
+  const remote<void> nothing = cluster.call<[] {}>();
+  nothing.get();
+  expect(cluster.call<[](troth::done) { return 3; }>(troth::when_done(nothing)).get() == 3,
+         "a call after another");
+
   const remote<Word> failed = cluster.call<refuse>(7);
   expect_error("refused 7; thrown for promise", [&] { failed.get(); });
   expect_error("clerk.cpp:", [&] { cluster.call<add>(failed, 1).get(); });

@@ -4,7 +4,7 @@
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cp -r tests/programs/package/project "$scratch"
-cp examples/{fib,kriging}.cpp "$scratch/project"
+cp examples/{fib,kriging,time_loop,mpi_driver}.cpp "$scratch/project"
 
 # expect_result RESULT TROTH_COMMAND MACHINES PROGRAM [ARGUMENT...]
 expect_result() {
@@ -31,3 +31,17 @@ from_prefix() {
   "$CXX" "$scratch/project/fib.cpp" "${flags[@]}" -o "$scratch/$1-pkg-config/bin/fib"
   expect_result 6765 "$2/bin/troth" 2 "$scratch/$1-pkg-config/bin/fib" 20
 }
+
+# drive_examples WAY PREFIX: programs with a driver must print the same on this host and on a cluster.
+drive_examples() (
+  cd "$scratch/$1"
+  cmake --build . --target time_loop mpi_driver
+  local cluster=("$2/bin/troth" drive --machines 4 --nodes 1 --workers 1 --)
+  local mpi=(mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl "self,vader" --mca oob_tcp_if_include lo -n 3)
+  for start in "" "${cluster[*]}"; do
+    read -ra start <<<"$start"
+    [[ $("${start[@]}" ./time_loop) == "150 steps, roughness 0.0098798069554812962" ]]
+    [[ $("${start[@]}" "${mpi[@]}" ./mpi_driver) == 4261367 ]]
+  done
+  echo "$1: the drivers built and ran"
+)

@@ -24,3 +24,13 @@ if(TARGET troth::hmatrix)
   add_executable(kriging kriging.cpp)
   target_link_libraries(kriging PRIVATE troth::hmatrix)
 endif()
+
+add_executable(time_loop time_loop.cpp)
+target_link_libraries(time_loop PRIVATE troth::troth)
+
+set(MPI_CXX_SKIP_MPICXX ON)
+find_package(MPI QUIET)
+if(MPI_FOUND)
+  add_executable(mpi_driver mpi_driver.cpp)
+  target_link_libraries(mpi_driver PRIVATE troth::troth MPI::MPI_CXX)
+endif()
