@@ -68,10 +68,14 @@ class driver {
  public:
   // Make it first in main(). It starts nothing. In the processes that run tasks it never returns.
   driver(int argc, char** argv) { detail::open_driver(argc, argv); }
-  // Waits for the calls that have not ended. If an exception is passing, it cancels them.
+  // As finish(), but an error that has not been thrown yet ends the process with status 1. If an exception is
+  // passing, it cancels the job.
   ~driver() { detail::close_driver(); }
   driver(const driver&) = delete;
   driver& operator=(const driver&) = delete;
+
+  // Waits for every call, and ends the job. Throws troth::error if some call may not have run.
+  static void finish() { detail::finish_driver(); }
 
   // call<f>(arguments...) or call<f>({hints}, arguments...) is as spawn, with remotes in place of futures.
   template <auto Function>

@@ -14,6 +14,7 @@ using OwnedParcel = std::unique_ptr<Parcel, ParcelRelease>;
 using Fingerprinter = std::uint64_t (*)(Parcel&);
 
 void open_driver(int argc, char** argv);
+void finish_driver();
 void close_driver() noexcept;
 Cell* call(std::uint32_t kind, OwnedParcel arguments, const hints& wishes, SourceLine where);
 // Throws the value's error, if it is one.

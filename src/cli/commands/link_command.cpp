@@ -21,12 +21,7 @@ using launch::LinkWord;
 class OwnDriver {
  public:
   OwnDriver() {
-    ucred driver{};
-    socklen_t size = sizeof driver;
-    if (::getsockopt(launch::driver_descriptor, SOL_SOCKET, SO_PEERCRED, &driver, &size) != 0)
-      throw std::runtime_error("only a troth::driver starts this command");
-    pid_ = driver.pid;
-    exit_ = keeper::watch_exit(pid_);
+    if (pid_ == 0) throw std::runtime_error("only a troth::driver starts this command");
   }
 
   [[nodiscard]] fs::path program() const {
@@ -53,21 +48,9 @@ class OwnDriver {
   }
   [[nodiscard]] bool has_gone() const { return has_gone_; }
 
-  static void tell(LinkWord word, const std::string& text, int descriptor = -1) {
-    std::string packet = (static_cast<char>(word) + text).substr(0, launch::longest_link_packet);
-    iovec bytes{packet.data(), packet.size()};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof descriptor)> control{};
-    msghdr message{nullptr, 0, &bytes, 1, control.data(), descriptor >= 0 ? control.size() : 0, 0};
-    if (cmsghdr* const passed = CMSG_FIRSTHDR(&message)) {
-      *passed = {CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS};
-      std::memcpy(CMSG_DATA(passed), &descriptor, sizeof descriptor);
-    }
-    TEMP_FAILURE_RETRY(::sendmsg(launch::driver_descriptor, &message, MSG_NOSIGNAL));
-  }
-
  private:
-  pid_t pid_ = 0;
-  keeper::Descriptor exit_;
+  pid_t pid_ = launch::pid_of_driver();
+  keeper::Descriptor exit_ = keeper::watch_exit(pid_);
   bool has_gone_ = false;
 };
 
@@ -82,11 +65,8 @@ class CarriedLine {
     answers_.call("line", request);
     request["opens"] = false;
     frames_.call("line", request);
-    std::array<int, 2> ends{};
-    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
-      keeper::throw_errno("cannot make a socket");
-    socket_ = keeper::Descriptor(ends[0]);
-    OwnDriver::tell(LinkWord::line, "", keeper::Descriptor(ends[1]).get());
+    socket_ = keeper::Descriptor(launch::give_driver_a_line());
+    if (socket_.get() < 0) throw std::runtime_error("cannot make a socket");
     carriers_[0] = std::jthread([this] { keeper::carry(keeper::Way::to_socket, answers_, socket_); });
     carriers_[1] = std::jthread([this] { keeper::carry(keeper::Way::to_connection, frames_, socket_); });
   }
@@ -216,7 +196,7 @@ void add_link_command(CLI::App& app) {
     } catch (const std::exception& problem) {
       error = problem.what();
     }
-    OwnDriver::tell(LinkWord::ended, error);
+    launch::tell_driver(LinkWord::ended, error);
   });
 }
 

@@ -83,6 +83,11 @@ Driven drive_program(const fs::path& dir, Names command, const fs::path& out,
     EmittedFiles emitted(client, name, environment.contains("TROTH_OUT") ? environment["TROTH_OUT"] : ".");
     if (!is_done) emitted.keep_up_with(job, {});
     if (!emitted.problem().empty()) remark("troth: {}\n", emitted.problem());
+    if (driven.status == 0 && !is_done) {
+      remark("troth: job {} is {}: {}\n", name.id, job.at("state").get<std::string>(),
+             job.at("error").get<std::string>());
+      driven.status = 1;
+    }
     driven.has_emitted = driven.has_emitted || job.at("emitted_files") != 0;
     print_logs(client, name.id, stderr);
   }

@@ -6,7 +6,7 @@
 namespace troth::cli {
 
 struct Driven {
-  int status = 1;            // as a shell would give it
+  int status = 1;            // as a shell would give it, but not 0 unless every job is done
   bool has_emitted = false;  // some job of it has
 };
 

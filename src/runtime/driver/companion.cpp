@@ -67,11 +67,11 @@ pid_t start(const std::string& program, std::vector<std::string> words, std::str
 
 Companion::Companion(std::vector<std::string> command) {
   const char* const cluster = variable("TROTH_CLUSTER");
-  const bool has_cluster = cluster != nullptr && *cluster != 0;
-  const std::string program = has_cluster ? find_troth_command() : "/proc/self/exe";
-  if (has_cluster) command.insert(command.begin(), {program, "link", "--dir", cluster, "--"});
+  is_on_cluster_ = cluster != nullptr && *cluster != 0;
+  const std::string program = is_on_cluster_ ? find_troth_command() : "/proc/self/exe";
+  if (is_on_cluster_) command.insert(command.begin(), {program, "link", "--dir", cluster, "--"});
   std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, (has_cluster ? SOCK_SEQPACKET : SOCK_STREAM) | SOCK_CLOEXEC, 0, ends.data()) != 0)
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
     throw error("cannot make a socket: " + std::generic_category().message(errno));
   // Neither may have the number of a standard stream that is closed, or the one that it is to get.
   for (int& end : ends) close(std::exchange(end, fcntl(end, F_DUPFD_CLOEXEC, launch::driver_descriptor + 1)));
@@ -82,12 +82,12 @@ Companion::Companion(std::vector<std::string> command) {
     throw;
   }
   close(ends[1]);
-  (has_cluster ? words_ : only_line_) = ends[0];
+  words_ = ends[0];
 }
 
 Companion::~Companion() {
   shutdown(words_, SHUT_RDWR);
-  for (const int descriptor : {words_, only_line_}) close(descriptor);
+  close(words_);
   reap();
 }
 
@@ -96,17 +96,11 @@ std::string Companion::reap() {
   if (pid_ != 0) TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
   pid_ = 0;
   if (WIFSIGNALED(status)) return fmt::format("died of SIG{}", signal_name(WTERMSIG(status)));
-  return status == 0 ? "" : fmt::format("exited with status {}", WEXITSTATUS(status));
+  return status == 0 ? "has gone" : fmt::format("exited with status {}", WEXITSTATUS(status));
 }
 
-int Companion::listen(bool has_closed) {
+int Companion::listen() {
   if (ending_) return -1;
-  if (!is_on_cluster()) {
-    if (!has_closed) return std::exchange(only_line_, -1);
-    const std::string fate = reap();
-    ending_ = fate.empty() ? "" : "the process that runs the tasks " + fate + "; see the standard error";
-    return -1;
-  }
   std::array<char, launch::longest_link_packet> packet;  // NOLINT(*-member-init)
   iovec room{packet.data(), packet.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
@@ -116,7 +110,8 @@ int Companion::listen(bool has_closed) {
   if (size < 0) return -1;
   int line = -1;
   if (size == 0) {
-    ending_ = "`troth link`, which connects this driver to its cluster, " + reap();
+    ending_ = fmt::format("the process that {} {}; see the standard error",
+                          is_on_cluster_ ? "links this driver to its cluster" : "runs the tasks", reap());
   } else if (launch::LinkWord{packet[0]} == launch::LinkWord::ended) {
     ending_.emplace(&packet[1], size - 1);
   } else if (const cmsghdr* const passed = CMSG_FIRSTHDR(&message)) {

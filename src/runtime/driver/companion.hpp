@@ -19,23 +19,22 @@ class Companion {
   Companion(const Companion&) = delete;
   Companion& operator=(const Companion&) = delete;
 
-  [[nodiscard]] bool is_on_cluster() const { return words_ >= 0; }
+  [[nodiscard]] bool is_on_cluster() const { return is_on_cluster_; }
   // Readable when listen() has news.
   [[nodiscard]] int descriptor() const { return words_; }
-  // Returns the socket of a new line, which the caller takes, or -1. It waits only for a node whose line
-  // `has_closed`.
-  int listen(bool has_closed);
+  // Returns the socket of a new line, which the caller takes, or -1.
+  int listen();
   void say_whether_busy(bool is_busy) const;
   // Once the job has ended: its error, or "" if it is done.
   [[nodiscard]] const std::optional<std::string>& ending() const { return ending_; }
 
  private:
-  // Returns how it ended, or "" if that was with 0.
+  // Returns how it ended.
   std::string reap();
 
   pid_t pid_ = 0;
   int words_ = -1;
-  int only_line_ = -1;
+  bool is_on_cluster_ = false;
   std::optional<std::string> ending_;
 };
 

@@ -120,7 +120,9 @@ void Dialogue::on_hello(const Frame& hello) {
   }
   has_hello_ = true;
   next_ = std::max(hello.number, first_);
-  if (hello.number < first_) wire_->put({.type = Frame::Type::skip, .number = first_});
+  if (hello.number >= first_) return;
+  wire_->put({.type = Frame::Type::skip, .number = first_});
+  loss_ = std::string(lost_remote_error) + "any call that had not ended by then";
 }
 
 void Dialogue::on_answer(const Frame& frame, detail::OwnedParcel value) {

@@ -49,6 +49,8 @@ class Dialogue {
   // For a frame with arguments of that size.
   [[nodiscard]] bool has_room(std::size_t bytes) const;
   [[nodiscard]] bool has_unsent() const { return next_ < end() || (wire_ && wire_->unsent_bytes() != 0); }
+  // Says which calls a job that went back too far may never have run, or is "".
+  [[nodiscard]] const std::string& loss() const { return loss_; }
   // Whether some call may have to be sent again, or a get is waiting.
   [[nodiscard]] bool needs_job() const { return first_ < needed_until_ || !gets_.empty(); }
 
@@ -94,6 +96,7 @@ class Dialogue {
 
   std::map<std::uint64_t, Get> gets_;  // by ticket; 0 is a witness's
   std::uint64_t last_ticket_ = 0;
+  std::string loss_;
 };
 
 }  // namespace troth::runtime

@@ -26,7 +26,19 @@ namespace troth::runtime {
 namespace {
 
 using namespace std::chrono_literals;
-using Lock = std::unique_lock<std::mutex>;
+
+// A signal's handler may call exit() in a thread that is in the middle of a call.
+struct Lock : std::unique_lock<std::mutex> {
+  explicit Lock(std::mutex& mutex) : unique_lock(mutex, std::defer_lock) {
+    is_held_here = true;
+    lock();
+  }
+  ~Lock() { is_held_here = false; }
+  Lock(const Lock&) = delete;
+  Lock& operator=(const Lock&) = delete;
+
+  static inline thread_local bool is_held_here = false;
+};
 
 constexpr std::chrono::milliseconds look_interval = 50ms;
 constexpr Duration get_spin_time = 100us;
@@ -51,14 +63,18 @@ class Driver final : public Outside {
 
   Cell* call(std::uint32_t kind, detail::OwnedParcel arguments, const hints& wishes, Site site);
   detail::OwnedParcel fetch(Cell& cell, detail::Fingerprinter fingerprinter);
-  void close();
+  void finish();
+  // Returns an error of which the program has not been told, or "".
+  std::string close(bool cancels);
 
   // In a child of fork(), whose copy of the lock may be held for good.
   std::atomic<bool> is_forked{false};
+  const int exceptions = std::uncaught_exceptions();
 
  private:
   // Starts the job, if it has none. Throws if it has ended.
-  Lock enter();
+  void enter();
+  [[noreturn]] void throw_ending();
   void turn(bool listens);
   void sleep(Lock& lock);
   template <class Holds>
@@ -66,11 +82,11 @@ class Driver final : public Outside {
   void look_after();
 
   const std::vector<std::string> command_;
-  const int exceptions_ = std::uncaught_exceptions();
   std::mutex mutex_;  // guards the rest
   std::optional<Companion> companion_;
   std::optional<Dialogue> dialogue_;
   std::optional<std::string> ending_;  // "" if the job is done
+  bool has_thrown_ = false;            // that
   std::uint64_t last_id_ = 0;
   Instant used_at_;
   int bell_ = -1;  // for the one in poll()
@@ -80,12 +96,10 @@ class Driver final : public Outside {
   std::thread thread_;
 };
 
-Lock Driver::enter() {
-  if (is_forked.load(relaxed)) throw error("a process that a driver has forked cannot use it");
-  Lock lock(mutex_);
-  if (ending_) throw error(ending_->empty() ? "the driver's job has ended" : *ending_);
+void Driver::enter() {
+  if (ending_) throw_ending();
   used_at_ = time_now();
-  if (dialogue_) return lock;
+  if (dialogue_) return;
   companion_.emplace(command_);
   dialogue_.emplace(companion_->is_on_cluster());
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
@@ -95,19 +109,20 @@ Lock Driver::enter() {
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
   const std::shared_ptr<void> masked(nullptr, [&](void*) { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  turn(true);
   thread_ = std::thread([this] { look_after(); });
-  return lock;
+}
+
+void Driver::throw_ending() {
+  has_thrown_ = true;
+  throw error(ending_->empty() ? "the driver's job has ended" : *ending_);
 }
 
 void Driver::turn(bool listens) {
   if (ending_) return;
   try {
     dialogue_->receive();
-    const bool has_closed = dialogue_->wire() != nullptr && dialogue_->wire()->is_closed();
-    if (has_closed) dialogue_->hang_up();
-    if (const int line = listens || has_closed ? companion_->listen(has_closed) : -1; line >= 0)
-      dialogue_->connect(line);
+    if (dialogue_->wire() != nullptr && dialogue_->wire()->is_closed()) dialogue_->hang_up();
+    if (const int line = listens ? companion_->listen() : -1; line >= 0) dialogue_->connect(line);
     dialogue_->send();
     ending_ = companion_->ending();
   } catch (const std::exception& problem) {
@@ -144,7 +159,7 @@ void Driver::wait(Lock& lock, const Holds& holds, Duration spin_time) {
   if (!ending_) dialogue_->send();
   if (is_polled_) eventfd_write(bell_, 1);
   for (const Instant until = time_now() + spin_time; !holds();) {
-    if (ending_) throw error(ending_->empty() ? "the driver's job has ended" : *ending_);
+    if (ending_) throw_ending();
     if (is_polled_ || time_now() >= until) {
       sleep(lock);
       continue;
@@ -183,7 +198,8 @@ Cell* Driver::call(std::uint32_t kind, detail::OwnedParcel arguments, const hint
   }
   inputs.reserve(arguments->handle_count);
   auto cell = std::make_unique<RemoteCell>();
-  Lock lock = enter();
+  Lock lock(mutex_);
+  enter();
   wait(lock, [&] { return dialogue_->has_room(arguments->total_bytes); });
   cell->called = {++last_id_, kind, site};
   cell->address = {.slot = static_cast<std::uint32_t>(last_id_),
@@ -210,7 +226,8 @@ void Driver::release(Cell& cell) {
 }
 
 detail::OwnedParcel Driver::fetch(Cell& cell, detail::Fingerprinter fingerprinter) {
-  Lock lock = enter();
+  Lock lock(mutex_);
+  enter();
   wait(lock, [this] { return dialogue_->has_room(0); });
   const std::uint64_t ticket = dialogue_->ask(static_cast<RemoteCell&>(cell).called, fingerprinter);
   detail::OwnedParcel value;
@@ -222,31 +239,47 @@ detail::OwnedParcel Driver::fetch(Cell& cell, detail::Fingerprinter fingerprinte
   return value;
 }
 
-void Driver::close() {
-  if (is_forked.load(relaxed)) return;
+void Driver::finish() {
+  (void)close(false);
+  const Lock lock(mutex_);
+  if (!ending_->empty()) throw_ending();
+}
+
+std::string Driver::close(bool cancels) {
   Lock lock(mutex_);
-  if (dialogue_ && !ending_ && std::uncaught_exceptions() <= exceptions_) {
+  if (dialogue_ && !ending_ && !cancels) {
     dialogue_->log({.type = Frame::Type::close});
     wait(lock, [this] { return ending_.has_value(); });
-    if (!ending_->empty()) fmt::print(stderr, "troth: {}\n", *ending_);
+    if (ending_->empty()) ending_ = dialogue_->loss();
   }
   if (!ending_) ending_ = "";
   if (dialogue_) dialogue_->hang_up();
+  companion_.reset();
   if (is_polled_) eventfd_write(bell_, 1);
   has_left_over_.notify_one();
+  std::string untold = cancels || std::exchange(has_thrown_, true) ? "" : *ending_;
+  std::thread thread = std::move(thread_);
   lock.unlock();
-  if (thread_.joinable()) thread_.join();
-  lock.lock();
-  companion_.reset();
+  if (thread.joinable()) thread.join();
+  return untold;
 }
 
 // It is never destroyed, since a remote may outlive main().
 constinit Driver* the_driver = nullptr;
 
 Driver& driver_of_process() {
-  if (the_driver == nullptr)
-    throw error("only the program that has made a troth::driver can call with it; a task uses spawn");
+  if (the_driver == nullptr || the_driver->is_forked.load(relaxed))
+    throw error("only the process that has made a troth::driver can use it, and no task or forked child");
   return *the_driver;
+}
+
+// A script must not go on as if the calls had run.
+void close_or_exit(bool cancels) {
+  if (the_driver->is_forked.load(relaxed) || Lock::is_held_here) return;
+  const std::string untold = the_driver->close(cancels);
+  if (untold.empty()) return;
+  fmt::print(stderr, "troth: {}\n", untold);
+  std::exit(1);  // NOLINT(concurrency-mt-unsafe): the C library goes on with the rest of its handlers
 }
 
 }  // namespace
@@ -260,8 +293,12 @@ void open_driver(int argc, char** argv) {
     throw error("a program can have only one troth::driver, and none beside troth::run");
   if (variable(launch::driven_variable) != nullptr) {
     unsetenv(launch::driven_variable);
-    if (variable(launch::launch_variable) == nullptr) fcntl(launch::driver_descriptor, F_SETFD, FD_CLOEXEC);
-    std::exit(run_job(argc, argv, nullptr));
+    const bool is_on_host = variable(launch::launch_variable) == nullptr;
+    if (is_on_host) fcntl(launch::driver_descriptor, F_SETFD, FD_CLOEXEC);
+    const int status = run_job(argc, argv, nullptr);
+    (void)std::fflush(nullptr);
+    if (status == 0 && is_on_host) launch::tell_driver(launch::LinkWord::ended, "");
+    std::exit(status);
   }
   if (variable(launch::launch_variable) != nullptr) {
     fmt::print(stderr,
@@ -274,10 +311,15 @@ void open_driver(int argc, char** argv) {
   runtime::held_memory::parents_heap = no_heap;
   runtime::outside = runtime::the_driver = new runtime::Driver({argv, argv + argc});
   pthread_atfork(nullptr, nullptr, [] { runtime::the_driver->is_forked.store(true); });
+  on_exit([](int status, void*) { runtime::close_or_exit(status != 0); }, nullptr);
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
-void close_driver() noexcept { runtime::the_driver->close(); }
+void finish_driver() { runtime::driver_of_process().finish(); }
+
+void close_driver() noexcept {
+  runtime::close_or_exit(std::uncaught_exceptions() > runtime::the_driver->exceptions);
+}
 
 Cell* call(std::uint32_t kind, OwnedParcel arguments, const hints& wishes, SourceLine where) {
   if (runtime::the_driver == nullptr) release(arguments.release());  // it is a task's

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include "base/linux.hpp"
 #include "base/socket_transfer.hpp"
 #include "launch/driver.hpp"
 #include "runtime/budget/lock_waiters.hpp"
@@ -21,6 +22,12 @@ constexpr std::int64_t most_calls_ahead = 4096;
 constexpr Duration spin_time = 100us;
 constexpr int wait_in_naps = 8;
 constexpr Duration longest_nap = 1ms;
+
+// Tasks may still be running, so nothing is unwound.
+[[noreturn]] void leave_with_driver() {
+  (void)std::fflush(stdout);
+  std::_Exit(1);
+}
 
 }  // namespace
 
@@ -57,6 +64,7 @@ struct DriverDesk::Line {
 DriverDesk::DriverDesk(const launch::Launch& launch, Domain& domain, Threads& threads)
     : launch_(launch), domain_(domain), threads_(threads) {
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (!has_keeper()) drivers_exit_ = open_exit_watch(launch::pid_of_driver());
   if (has_keeper()) {
     listener_ = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
     const sockaddr_un address = launch::desk_address(launch.key);
@@ -73,7 +81,7 @@ DriverDesk::~DriverDesk() {
   stops_.store(true);
   eventfd_write(bell_, 1);
   thread_.join();
-  for (const int descriptor : {bell_, listener_}) close(descriptor);
+  for (const int descriptor : {bell_, listener_, drivers_exit_}) close(descriptor);
 }
 
 void DriverDesk::note_synced(Epoch epoch) {
@@ -83,12 +91,18 @@ void DriverDesk::note_synced(Epoch epoch) {
 
 void DriverDesk::rest(int socket, short events, Duration longest) const {
   const timespec timeout{longest / 1s, (longest % 1s).count()};
-  std::array<pollfd, 2> watched{{{bell_, POLLIN, 0}, {socket, events, 0}}};
+  std::array<pollfd, 3> watched{{{bell_, POLLIN, 0}, {drivers_exit_, POLLIN, 0}, {socket, events, 0}}};
   ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  if (watched[1].revents != 0) leave_with_driver();
   if (eventfd_t rings = 0; watched[0].revents != 0) eventfd_read(bell_, &rings);
 }
 
 int DriverDesk::await_line() {
+  if (!has_keeper()) {
+    const int socket = launch::give_driver_a_line();
+    if (socket < 0) domain_.fail("cannot make a socket for the driver");
+    return socket;
+  }
   for (; !stops_.load(); rest(listener_, POLLIN, 1s)) {
     const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
     if (socket >= 0 && is_own_user(socket)) return socket;
@@ -104,16 +118,13 @@ void DriverDesk::run() {
     threads_.with_housekeeper(
         [&](Housekeeper& housekeeper) { is_ready = housekeeper.has_started() && remotes_->is_complete(); });
   }
-  for (int socket = 0; (socket = has_keeper() ? await_line() : launch::driver_descriptor) >= 0;) {
+  for (int socket = 0; (socket = await_line()) >= 0;) {
     Line line(*this, socket);
     line.wire.put({.type = Frame::Type::hello, .id = hash_of_kinds(), .number = remotes_->position()});
     serve(line);
     domain_.driver.awaited_since.store({});
     if (remotes_->is_closed() || stops_.load()) return;
-    if (!has_keeper()) {  // the driver has gone, and its tasks may be running
-      (void)std::fflush(stdout);
-      std::_Exit(1);
-    }
+    if (!has_keeper()) leave_with_driver();
   }
 }
 
@@ -252,6 +263,9 @@ bool DriverDesk::answer_gets(Line& line) {
     }
     if (get->clearance > asked_ && asked_ == cleared_.load()) compare_libraries();
     if (get->clearance > cleared_.load()) continue;
+    if (const char* const misuse = has_keeper() ? nullptr : domain_.attempt.misuse_of_input())
+      domain_.fail(misuse);
+    if (domain_.has_failed()) break;
     Parcel& value = *get->value;
     if (value.failed) domain_.errors.note_caught(line.context, value, 1);
     ByteWriter head;

@@ -55,6 +55,7 @@ class DriverDesk {
   std::optional<Remotes> remotes_;
   int listener_ = -1;
   int bell_ = -1;
+  int drivers_exit_ = -1;          // without a keeper, since its children may have its end of the line
   std::int64_t recent_calls_ = 0;  // since few tasks were unfinished
   std::uint64_t asked_ = 0;        // this and the next count comparisons of libraries
   std::atomic<std::uint64_t> cleared_{0};

@@ -15,6 +15,7 @@
 #include "base/linux.hpp"
 #include "base/standard_streams.hpp"
 #include "base/text.hpp"
+#include "launch/driver.hpp"
 #include "launch/file_names.hpp"
 #include "launch/library_copies.hpp"
 #include "launch/result_room.hpp"
@@ -87,7 +88,9 @@ void ProcessHost::leave(std::string_view complaint) {
     direct_mail_.abandon();
   }
   (void)std::fflush(stdout);
-  if (!complaint.empty()) complain(complaint);
+  if (!complaint.empty())
+    domain_.attempt.is_driven && !has_keeper() ? launch::tell_driver(launch::LinkWord::ended, complaint)
+                                               : complain(complaint);
   std::_Exit(1);
 }
 

@@ -48,6 +48,8 @@ future<Word> fib(int n) {
 future<Word> pass_on(future<Word> unread) { return unread; }
 Word refuse(int code) { throw std::runtime_error("refused " + std::to_string(code)); }
 int read_global() { return changed_by_main; }
+Word crash() { std::abort(); }
+Word read_input() { return std::getchar(); }
 Word read_clock() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 Word await_folder(const std::string& path) {
   while (!std::filesystem::exists(path)) std::this_thread::sleep_for(std::chrono::milliseconds(5));
@@ -201,6 +203,11 @@ std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& na
   if (verb == "next") named[name + "+"] = cluster.call<add>(named.at(name), 1);
   if (verb == "padded") expect(cluster.call<padded>().get()[3].value == 7, "padding");
   if (verb == "emit") cluster.call<note>(name);
+  if (verb == "crash") named[name] = cluster.call<crash>();
+  if (verb == "input") named[name] = cluster.call<read_input>();
+  if (verb == "fork" && fork() == 0) _exit(pause());
+  if (verb == "finish") troth::driver::finish();
+  if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   if (verb == "drop") named.erase(name);
   return verb == "get" ? std::to_string(named.at(name).get()) : "ok";
 }

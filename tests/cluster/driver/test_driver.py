@@ -52,9 +52,9 @@ class DriverTest(ClusterTest):
         for line in lines:
             self.assertEqual(self.ask(line), "ok", line)
 
-    def end(self) -> str:
+    def end(self, status: int = 0) -> str:
         output, errors = self.clerk.communicate(timeout=PATIENCE_SECONDS)
-        self.assertEqual((self.clerk.returncode, output), (0, ""), errors)
+        self.assertEqual((self.clerk.returncode, output), (status, ""), errors)
         return errors
 
     def root(self, job: str) -> Any:
@@ -86,15 +86,35 @@ class HostTest(DriverTest):
         self.assertEqual(self.processes(), [self.clerk.pid])
         self.order("await never", "fib some 10")
         self.assertEqual((self.ask("get some"), len(self.processes())), ("55", 2))
+        self.order("fork")
         self.clerk.kill()
-        self.clerk.communicate()
-        eventually("its tasks have ended", lambda: not self.processes())
+        self.clerk.wait()
+        eventually("only its child is left", lambda: len(self.processes()) == 1)
+
+    def test_the_program_exits_with_0_only_if_its_calls_have_run_or_it_has_been_told(self) -> None:
+        self.begin()
+        self.order("emit late")
+        self.say("exit")
+        self.assertEqual((self.end(), (self.scratch / "late").exists()), ("", True))
+        self.begin("env", "--ignore-signal=CHLD")
+        self.order("crash unread")
+        self.assertIn("the process that runs the tasks has gone", self.end(1))
+        self.begin()
+        self.order("crash unread")
+        self.assertIn("error: the process that runs the tasks died of SIGABRT", self.ask("finish"))
+        self.end()
+
+    def test_a_task_that_reads_the_drivers_input_gives_no_value(self) -> None:
+        self.begin()
+        self.order("input stolen")
+        self.assertIn("error: the standard input was read", self.ask("get stolen"))
+        self.end()
 
     def test_a_get_that_can_never_be_answered_throws(self) -> None:
         self.begin()
         self.order("deadlock stuck")
-        self.assertIn("error: the process that runs the tasks exited", self.ask("get stuck"))
-        self.assertIn("deadlock: 2 tasks can never run; waiting for promise 'stuck'", self.end())
+        self.assertIn("error: deadlock: 2 tasks can never run; waiting for promise 'stuck'", self.ask("get stuck"))
+        self.end()
 
 
 class ClusterUseTest(DriverTest):
@@ -105,6 +125,9 @@ class ClusterUseTest(DriverTest):
         self.assertEqual((self.scratch / "out/note").read_text(), "note")
         eventually("the cluster has stopped", lambda: not self.processes())
         self.assertEqual(self.attempt("drive", "--machines", 1, "--workers", 1, "--", "sh", "-c", "exit 7")[0], 7)
+        self.begin(BIN / "troth", "drive", "--machines", 1, "--workers", 1, "--", "sh", "-c", '"$0"; exit 0')
+        self.order("deadlock unread")
+        self.assertIn("is failed: deadlock", self.end(1))
         self.assert_refused("start it with `troth drive`", "run", "--machines", 1, "--workers", 1, "--", CLERK)
 
     def test_the_job_is_done_when_the_driver_ends_and_cancelled_when_it_is_killed(self) -> None:
@@ -192,7 +215,7 @@ class LossesTest(DriverTest):
         self.assertEqual(self.ask("get later"), "89")
         for name in ("first", "first+"):
             self.assertRegex(self.ask(f"get {name}"), "^error: .* lost .* promise #[0-9a-f]{16} .* call number 1\\)")
-        self.end()
+        self.assertIn("and with them any call that had not ended", self.end(1))
 
 
 class RerunsTest(DriverTest):
