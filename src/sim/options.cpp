@@ -89,7 +89,6 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
   command.add_flag("--plain-stealing", rules.plain,
                    "The yardstick: ask any machine, and get half of each queue");
   for (const auto& [name, rule] : {std::pair{"--steal-trips", &rules.trips},
-                                   {"--steal-input-trips", &rules.input_trips},
                                    {"--steal-least-gain", &rules.least_gain},
                                    {"--steal-placed-age", &rules.placed_age},
                                    {"--steal-low-water", &rules.low_water},

@@ -137,6 +137,12 @@ TEST(Stealing, ThinLinksDoNotHoldUpTasksWithLargeArguments) {
   EXPECT_GT(gain_of(nearby(3), in_rounds<24, 32, 256 * kibibyte, 3000>()), 2);
 }
 
+TEST(Stealing, AThinLinkIsNotFilledBeforeItIsTimed) {
+  Settings thin = nearby(3);
+  thin.network.bytes_per_nanosecond = 0.02;
+  EXPECT_GT(gain_of(thin, in_rounds<1, 300, 256 * kibibyte, 3000>()), 1 / 1.2);
+}
+
 TEST(Stealing, TasksThatCostMoreToMoveThanToRunStay) {
   const Probes probes = run_seeds(1, nearby(4), in_rounds<20, 2000, 64 * kibibyte, 2>());
   EXPECT_LT(probes[Probe::stolen_tasks], 20U * 2000 / 50);

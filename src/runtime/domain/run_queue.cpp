@@ -158,9 +158,19 @@ std::size_t RunQueue::steal_more(std::span<Task*> room) {
 
 void RunQueue::shed(std::size_t skip, const std::function<Verdict(Task&)>& judge) {
   const std::lock_guard hold(lock_);
-  const auto first = static_cast<std::uint32_t>(std::min<std::size_t>(skip, list_.size()));
-  const std::size_t heap_end = heap_.size() - std::min(skip - first, heap_.size());
   Verdict verdict = Verdict::stays;
+  const auto shed_heap = [&] {
+    const std::size_t passed = std::min(skip, heap_.size());
+    skip -= passed;
+    for (std::size_t index = heap_.size() - passed; index-- > 0 && verdict != Verdict::stop;) {
+      verdict = judge(heap_.at(index));
+      if (verdict == Verdict::leaves) heap_.remove(index);
+    }
+  };
+  const bool heap_is_last = heap_.top() > 0;
+  if (heap_is_last) shed_heap();
+  const auto first = static_cast<std::uint32_t>(std::min<std::size_t>(skip, list_.size()));
+  skip -= first;
   std::uint32_t gaps = 0;
   for (std::uint32_t index = first; index < list_.size() && verdict != Verdict::stop; ++index) {
     verdict = judge(*list_.at(index));
@@ -173,10 +183,7 @@ void RunQueue::shed(std::size_t skip, const std::function<Verdict(Task&)>& judge
     if (Task* const task = list_.at(index)) list_.at(--gaps) = task;
   }
   list_.drop_oldest(gaps);
-  for (std::size_t index = heap_end; index-- > 0 && verdict != Verdict::stop;) {
-    verdict = judge(heap_.at(index));
-    if (verdict == Verdict::leaves) heap_.remove(index);
-  }
+  if (!heap_is_last) shed_heap();
   publish();
 }
 

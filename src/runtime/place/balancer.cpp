@@ -13,6 +13,11 @@ constexpr microseconds rest_for_each_task{2};
 constexpr std::chrono::milliseconds call_interval{20};
 constexpr std::int32_t most_splits = 64;
 
+// Scheduler::idle_workers() will not do. It counts one that is on its way to another's queue.
+bool lacks_tasks(const Scheduler& scheduler) {
+  return scheduler.sleepers() != 0 || (scheduler.anyone_searching() && scheduler.top() == no_priority);
+}
+
 }  // namespace
 
 Balancer::Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go, const StealRules& rules)
@@ -39,7 +44,7 @@ bool Balancer::has_room() const {
 
 Hunger Balancer::hunger() const {
   const Scheduler& scheduler = domain_.scheduler;
-  if (scheduler.idle_workers() != 0) return Hunger::idle;
+  if (lacks_tasks(scheduler)) return Hunger::idle;
   return static_cast<double>(scheduler.ready_tasks()) < rules_.low_water * scheduler.workers() ? Hunger::soon
                                                                                                : Hunger::late;
 }
@@ -109,7 +114,7 @@ void Balancer::steal(Instant now) {
     claim(taken.peer, taken.offer.value_or(Offer{}), now);
   }
   // Only a look at every queue shows a hunger that is to come.
-  if ((domain_.scheduler.idle_workers() == 0 && now < next_look_) || !wants({.hunger = Hunger::soon})) return;
+  if ((now < next_look_ && !lacks_tasks(domain_.scheduler)) || !wants({.hunger = Hunger::soon})) return;
   const Wish wish = own_wish(now);
   for (Lifeline& lifeline : lifelines_) {
     if (!lifeline.offer) tell(lifeline, wish);
@@ -233,21 +238,19 @@ void Balancer::on_stealing(Message& message) {
 void Balancer::tend(Instant now, bool by_worker, bool is_pulling) {
   if (domain_.alone()) return;
   is_pulling_ = is_pulling;
-  load_reporter_.tend(now);
   const Scheduler& scheduler = domain_.scheduler;
   const bool is_idle = scheduler.idle_workers() != 0;
-  policy_.watch(now, messenger_.traffic().round_trip);
+  const bool is_awaited = rules_.plain || std::ranges::any_of(thieves_, [](const Thief& thief) {
+                            return thief.is_hungry && thief.wish.hunger == Hunger::idle;
+                          });
+  load_reporter_.tend(now, is_awaited || lacks_tasks(scheduler));
+  policy_.watch(now, messenger_.traffic());
   if (offers_.any()) offers_.take_back(is_idle ? Instant::max() : now);
   steal(now);
   if (now < next_look_) return;
 
   PeerLoads& loads = domain_.peer_loads;
-  const auto is_waiting = [](const Thief& thief) {
-    return thief.is_hungry && thief.wish.hunger == Hunger::idle;
-  };
-  if ((rules_.plain || std::ranges::any_of(thieves_, is_waiting)) &&
-      loads.splits.load(relaxed) != most_splits)
-    loads.splits.store(most_splits, relaxed);
+  if (is_awaited && loads.splits.load(relaxed) != most_splits) loads.splits.store(most_splits, relaxed);
   if (by_worker && count_thieves(now) != 0 && scheduler.ready_tasks() <= 1) return;
   if (!is_idle) make_offers(now);
   if (!is_idle && now >= next_call_ && loads.has_priorities.load(relaxed)) {

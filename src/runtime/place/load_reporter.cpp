@@ -31,11 +31,11 @@ void LoadReporter::read_standing(Message& message) {
   peer_loads_.note(message.from, standing);
 }
 
-void LoadReporter::tend(Instant now) {
+void LoadReporter::tend(Instant now, bool is_short) {
   if (now < next_look_) return;
   next_look_ = now + load_look_interval;
   measure_link(now);
-  measure_network(now);
+  measure_network(now, is_short);
   own_.short_of_memory = domain_.budget.used() > domain_.budget.tight() ? 1 : 0;
   if (now >= last_report_ + report_interval) report(now);
   peer_loads_.note(domain_.index, own_);
@@ -46,7 +46,7 @@ void LoadReporter::measure_link(Instant now) {
   if (const std::uint64_t bytes = traffic.bytes_received - sampled_.bytes_received; bytes >= sample_bytes) {
     const Duration took = traffic.awaited - std::exchange(sampled_, traffic).awaited;
     const double sample = 1000.0 * static_cast<double>(took.count()) / static_cast<double>(bytes);
-    link_picoseconds_ += (sample - link_picoseconds_) / 4;
+    link_picoseconds_ += (sample - link_picoseconds_) / (link_picoseconds_ == 0 ? 1 : 4);
     link_known_until_ =
         std::min(now + longest_memory,
                  std::max(now, link_known_until_) + std::chrono::duration_cast<Duration>(memory_ * took));
@@ -59,7 +59,7 @@ void LoadReporter::measure_link(Instant now) {
   if (figure > 1.25 * own || figure < 0.75 * own) own = static_cast<std::uint32_t>(figure);
 }
 
-void LoadReporter::measure_network(Instant now) {
+void LoadReporter::measure_network(Instant now, bool is_short) {
   const Duration round_trip = messenger_.traffic().round_trip;
   const auto publish = [](std::atomic<std::uint32_t>& figure, std::int64_t value) {
     if (figure.load(relaxed) != value) figure.store(static_cast<std::uint32_t>(value), relaxed);
@@ -82,7 +82,7 @@ void LoadReporter::measure_network(Instant now) {
   const std::int64_t earned = (domain_.total(&WorkerState::work_nanoseconds) - work_spent_) / grain.count();
   work_spent_ += earned * grain.count();
   const std::int64_t moves =
-      std::max(0, peer_loads_.moves.load(relaxed)) + earned + std::exchange(first_moves_, 0);
+      std::max(0, peer_loads_.moves.load(relaxed)) + (is_short ? earned : 0) + std::exchange(first_moves_, 0);
   peer_loads_.moves.store(static_cast<std::int32_t>(std::min<std::int64_t>(moves, most_moves)), relaxed);
 }
 

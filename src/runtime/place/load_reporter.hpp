@@ -17,14 +17,15 @@ class LoadReporter {
   LoadReporter(Domain& domain, Messenger& messenger, double memory);
 
   void read_standing(Message& message);
-  void tend(Instant now);
+  // Work earns moves only while this domain or a thief of it `is_short` of tasks.
+  void tend(Instant now, bool is_short);
   // The picoseconds that bytes have lately taken to come here, coarsely. It is 0 if the CPU is the limit.
   [[nodiscard]] std::uint32_t own_link() const { return links_.at(domain_.index); }
   // The same for a thief.
   void note_link(Peer peer, std::uint32_t picoseconds_a_byte) { links_[peer] = picoseconds_a_byte; }
 
  private:
-  void measure_network(Instant now);
+  void measure_network(Instant now, bool is_short);
   void measure_link(Instant now);
   void report(Instant now);
   void note_senders();

@@ -23,6 +23,8 @@ constexpr int port_speedup = 4;
 // A queue is locked while it is looked at. A look ends once this many tasks in a row have stayed.
 constexpr std::size_t window = 16;
 constexpr std::size_t largest_share = 4096;
+// A link's rate is not known until it has carried this much.
+constexpr std::uint64_t first_share_bytes = 256 << 10;
 
 bool is_placed(const Task& task) { return task.spec.place.by != place::rule::anywhere; }
 
@@ -42,36 +44,26 @@ struct StealPolicy::Share {
   std::int64_t thieves;
   Duration transfer;    // until the port has sent these, and earlier shares
   Duration all_work{};  // in the queues at first
-  Duration backlog{};   // for how long the last of them would wait
   Duration due{};       // from the queues that have been looked at
   Duration work{};
+  std::uint64_t bytes = 0;
   std::vector<Task*> tasks{};
   std::size_t room = largest_share;  // for tasks in all
 };
 
-void StealPolicy::watch(Instant now, Duration round_trip) {
+void StealPolicy::watch(Instant now, const rma::Traffic& traffic) {
   if (now < watched_at_ + watch_interval) return;
-  const Scheduler& scheduler = domain_.scheduler;
-  round_trip_ = round_trip;
-  ready_ = scheduler.ready_tasks();
-  const Mark mark{now, static_cast<std::int64_t>(ready_) + taken_, domain_.total(&WorkerState::finished)};
+  traffic_ = traffic;
+  ready_ = domain_.scheduler.ready_tasks();
   const Duration elapsed = now - std::exchange(watched_at_, now);
-  if (ready_ == 0 || scheduler.idle_workers() != 0) {
+  if (ready_ == 0 || domain_.scheduler.idle_workers() != 0) {
     // A recursion has many brief lulls. One that lasts for a trip may be a wait for what thieves have taken.
-    busy_for_ = times(std::exp2(-1.0 * elapsed / (round_trip + handling_time)), busy_for_);
-    older_ = newer_ = mark;
+    busy_for_ = times(std::exp2(-1.0 * elapsed / (traffic.round_trip + handling_time)), busy_for_);
   } else {
     busy_for_ += std::min<Duration>(elapsed, longest_unwatched);
   }
-  // A pace is that of a few tasks on each worker, and of a move's time.
-  if (mark.finished >= newer_.finished + 2 * std::int64_t{scheduler.workers()} &&
-      now >= newer_.time + times(rules_.trips, round_trip))
-    older_ = std::exchange(newer_, mark);
-  if (mark.finished != last_finish_.finished) last_finish_ = mark;
-  const std::int64_t drained = older_.queued - mark.queued;
-  const Duration each = std::max((now - older_.time) / std::max<std::int64_t>(drained, 1),
-                                 (now - last_finish_.time) / scheduler.workers());
-  drained_in_ = drained > 0 ? each * static_cast<std::int64_t>(ready_) : Duration::max();
+  const std::int64_t finished = domain_.total(&WorkerState::finished);
+  if (std::exchange(finished_, finished) != finished) finished_at_ = now;
 }
 
 bool StealPolicy::is_team_root(const Task& task) const {
@@ -90,12 +82,13 @@ Duration StealPolicy::age_of(const Task& task) const {
 Duration StealPolicy::work_of(const Task& task) const {
   const KindRecord& kind = domain_.kinds[task.spec.kind];
   const Duration own(std::max(kind.nanoseconds.load(relaxed), 1U));
-  // Its family does not follow it, and its priority may be why it waits.
-  if (is_placed(task)) return std::max(own, std::min(age_of(task), watched_at_ - last_finish_.time));
   const Duration family(kind.family_nanoseconds[task.spec.depth].load(relaxed));
-  const Duration wait = std::min(times(rules_.trust_in_age, age_of(task)), drained_in_);
+  // With no family to follow it, its wait says nothing of its work, unless no task ends.
+  if (is_placed(task) || (family != Duration{} && !kind.spawns.load(relaxed)))
+    return std::max(own, std::min(age_of(task), watched_at_ - finished_at_));
   const double workers = domain_.scheduler.workers();
-  return std::max({own, family, times(workers / std::max(workers, static_cast<double>(ready_)), wait)});
+  const double part = workers / std::max(workers, static_cast<double>(ready_));
+  return std::max({own, family, times(rules_.trust_in_age * part, age_of(task))});
 }
 
 std::size_t StealPolicy::anywhere_in(const RunQueue& queue) {
@@ -129,45 +122,47 @@ Duration StealPolicy::cost_of(const Task& task, std::uint64_t bytes) const {
     return cpu_to_move(domain_, bytes) + static_cast<std::int64_t>(messages) * message_time;
   // Nothing follows it, so its messages go alone. From a team of one machine each wakes a quiet connection.
   return std::max(cpu_to_move(domain_, bytes + messages * lone_message_bytes),
-                  is_confined(task) ? round_trip_ / 2 : Duration{});
+                  is_confined(task) ? traffic_.round_trip / 2 : Duration{});
 }
 
-// Returns the time that its bytes would take, if the task should go.
-std::optional<Duration> StealPolicy::weigh(Task& task, Duration work, const Share& share) const {
-  const Wish& wish = share.wish;
-  if (task.spec.priority >= wish.before ||
-      (wish.hunger != Hunger::idle && (is_placed(task) || is_team_root(task))))
-    return {};
-  // Its result keeps its home, and so comes back.
-  const std::uint64_t bytes = bytes_to_move(domain_, task, [](const Cell&) { return 0U; }) +
-                              domain_.kinds[task.spec.kind].output_bytes.load(relaxed);
-  if (work < times(rules_.least_gain, cost_of(task, bytes))) return {};
-  const Duration transfer =
-      std::max(cpu_to_move(domain_, bytes), Duration(bytes * wish.picoseconds_a_byte / 1000));
-  const Duration move = times(rules_.trips + (task.input_count != 0 ? rules_.input_trips : 0), round_trip_) +
-                        handling_time + transfer;
-  if (is_placed(task) && age_of(task) < move) return {};
+Duration StealPolicy::transfer_of(std::uint64_t bytes, const Wish& wish) const {
+  return std::max(cpu_to_move(domain_, bytes), Duration(bytes * wish.picoseconds_a_byte / 1000));
+}
 
+bool StealPolicy::should_go(const Task& task, Duration work, std::uint64_t bytes, const Share& share) const {
+  const Wish& wish = share.wish;
+  if (task.spec.priority >= wish.before || work < times(rules_.least_gain, cost_of(task, bytes)) ||
+      (wish.hunger != Hunger::idle && (is_placed(task) || is_team_root(task))))
+    return false;
+  const Duration trips = times(rules_.trips, traffic_.round_trip) + handling_time;
+  const Duration transfer = transfer_of(bytes, wish);
+  if (is_placed(task) && age_of(task) < trips + transfer) return false;
+
+  // This domain will probably stay busy for so long, which hides the trips and the task's turn at the thief.
+  // It is a guess, so it hides no bytes, and little of a thief's slowness.
+  const Duration busy = wish.hunger == Hunger::late ? Duration{} : times(rules_.trust_in_load, busy_for_);
+  const Duration wait = std::max(trips + share.work / share.thief_workers - busy, Duration{});
+  const Duration slow_work = Duration(task.spec.kind == wish.kind ? wish.nanoseconds : 0) *
+                             (std::ssize(share.tasks) / share.thief_workers + 1);
+  const Duration there =
+      wait + share.transfer + transfer + std::max(work, slow_work - times(1 / rules_.memory, busy));
   // The other thieves are taken to get as much.
-  const double left = 1 - 1.0 * share.thieves * share.work / std::max(share.all_work, Duration(1));
-  const Duration here = times(left, share.backlog) + work;
-  const Duration there = move + share.transfer +
-                         std::max(share.work / share.thief_workers + work,
-                                  Duration(task.spec.kind == wish.kind ? wish.nanoseconds : 0) *
-                                      (std::ssize(share.tasks) / share.thief_workers + 1));
-  return there < here ? std::optional(transfer) : std::nullopt;
+  return there < (share.all_work - share.thieves * share.work) / domain_.scheduler.workers() + work;
 }
 
 RunQueue::Verdict StealPolicy::judge(Task& task, Share& share, const Admits& admits) const {
   if (!can_move(task)) return stays;
-  const Duration work = rules_.plain ? Duration{} : work_of(task);
-  const std::optional<Duration> transfer = rules_.plain ? Duration{} : weigh(task, work, share);
-  if (!transfer) return stays;
+  const Duration work = work_of(task);
+  // Its result keeps its home, and so comes back.
+  const std::uint64_t bytes = bytes_to_move(domain_, task, [](const Cell&) { return 0U; }) +
+                              domain_.kinds[task.spec.kind].output_bytes.load(relaxed);
+  if (!rules_.plain && !should_go(task, work, bytes, share)) return stays;
   // A team may be any amount of work, so it ends the share.
   if (is_team_root(task)) share.room = 0;
   if (!admits(task) || !pin_arguments(domain_, task)) return stays;
   share.work += work;
-  share.transfer += *transfer;
+  share.bytes += bytes;
+  share.transfer += transfer_of(bytes, share.wish);
   share.tasks.push_back(&task);
   return leaves;
 }
@@ -183,20 +178,18 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
     share.all_work += queues.emplace_back(&thread.queue, work_in(thread.queue, wish.before)).second;
   }
   const std::size_t workers = domain_.scheduler.workers();
-  share.backlog = share.all_work / workers;
-  if (wish.hunger != Hunger::late)
-    share.backlog = std::max(share.backlog, std::min(times(rules_.trust_in_load, busy_for_), drained_in_));
   // Or the two would pass their last tasks to and fro.
   if (wish.hunger == Hunger::soon) share.room = std::min(share.room, std::max(ready_, workers) - workers);
   std::ranges::stable_sort(queues, std::greater{}, &std::pair<RunQueue*, Duration>::second);
   const double part = static_cast<double>(share.thief_workers) /
-                      static_cast<double>(domain_.scheduler.workers() + share.thieves * share.thief_workers);
+                      static_cast<double>(workers + share.thieves * share.thief_workers);
   for (const auto& [queue, work] : queues) {
     share.due += times(part, work);
     const std::size_t half = share.tasks.size() + (queue->size() + 1) / 2;
     const auto is_full = [&] {
-      return share.tasks.size() >= share.room ||
-             (rules_.plain ? share.tasks.size() >= half : share.work >= share.due);
+      if (share.tasks.size() >= share.room) return true;
+      if (rules_.plain) return share.tasks.size() >= half;
+      return share.work >= share.due || share.bytes >= std::max(first_share_bytes, traffic_.bytes_sent);
     };
     // The second look is so that tasks which stay hide no others.
     for (const std::size_t skip : {std::size_t{0}, anywhere_in(*queue)}) {
@@ -212,7 +205,6 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
   }
   port_free_at_ =
       now + booked + (share.transfer - booked) / (wish.picoseconds_a_byte != 0 ? 1 : port_speedup);
-  taken_ += std::ssize(share.tasks);
   return std::move(share.tasks);
 }
 

@@ -5,18 +5,20 @@
 // recursion's largest. The domain and its thieves end with even shares, and each thief shares in turn.
 //
 // A task's work is estimated from others of its kind, which heavy tails and changes defeat. So the estimate
-// is only a floor. While the queues do not drain, a task is expected to wait as long again as it has, and its
-// work is its share of that time. Any task therefore goes in the end, and the moves that were not worth it
-// cost a bounded part of the time that their tasks had waited.
+// is only a floor. A task that may spawn is expected to wait as long again as it has, and its work is its
+// share of that time. One that spawns nothing counts as the time since any task ended. Any task therefore
+// goes in the end, and the moves that were not worth it cost a bounded part of the time that their tasks had
+// waited.
 #pragma once
 
+#include "rma/transport.hpp"
 #include "runtime/domain/domain.hpp"
 #include "runtime/place/steal_rules.hpp"
 
 namespace troth::runtime {
 
 enum class Hunger : std::uint32_t {
-  idle,  // a worker is
+  idle,  // it lacks tasks
   soon,  // it has fewer tasks queued than it has workers
   late,  // it is busy, but with work that is less urgent than the victim's
 };
@@ -41,7 +43,7 @@ class StealPolicy {
   StealPolicy(Domain& domain, const StealRules& rules) : domain_(domain), rules_(rules) {}
 
   // Call it often, whether or not there are thieves.
-  void watch(Instant now, Duration round_trip);
+  void watch(Instant now, const rma::Traffic& traffic);
   // Takes one thief's share off the queues. `thieves` counts it and those that are still to be served.
   std::vector<Task*> take_share(Peer thief, const Wish& wish, std::size_t thieves, const Admits& admits);
   // How many tasks have been looked at since the last call.
@@ -51,17 +53,13 @@ class StealPolicy {
   [[nodiscard]] bool is_team_root(const Task& task) const;
 
  private:
-  // The queues at one moment. Tasks that thieves have had since count as still there.
-  struct Mark {
-    Instant time;
-    std::int64_t queued = 0;
-    std::int64_t finished = 0;
-  };
   struct Share;
 
   [[nodiscard]] bool is_confined(const Task& task) const;
   [[nodiscard]] Duration cost_of(const Task& task, std::uint64_t bytes) const;
-  [[nodiscard]] std::optional<Duration> weigh(Task& task, Duration work, const Share& share) const;
+  [[nodiscard]] Duration transfer_of(std::uint64_t bytes, const Wish& wish) const;
+  [[nodiscard]] bool should_go(const Task& task, Duration work, std::uint64_t bytes,
+                               const Share& share) const;
   [[nodiscard]] Duration age_of(const Task& task) const;
   [[nodiscard]] Duration work_of(const Task& task) const;
   Duration work_in(RunQueue& queue, std::int64_t before);
@@ -70,16 +68,13 @@ class StealPolicy {
 
   Domain& domain_;
   const StealRules& rules_;
-  Duration round_trip_{};
+  rma::Traffic traffic_;
   Instant watched_at_;
   Duration busy_for_{};   // it fades in a lull
   Instant port_free_at_;  // when it will have sent the bytes of earlier shares
-  Mark older_;
-  Mark newer_;
-  Mark last_finish_;
+  std::int64_t finished_ = 0;
+  Instant finished_at_;
   std::size_t ready_ = 0;
-  Duration drained_in_{};  // at the pace since the older mark
-  std::int64_t taken_ = 0;
   std::size_t effort_ = 0;
   std::uint64_t dice_ = 0;
 };

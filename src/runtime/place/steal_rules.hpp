@@ -8,11 +8,9 @@ namespace troth::runtime {
 struct StealRules {
   // A move takes this many round trips, from the offer until the result is back.
   double trips = 2;
-  // And this many more if the task has inputs, which it must ask for. Others are likely to wait for it too.
-  double input_trips = 2;
   // A task's work must be this many times the CPU that its move takes at each end.
   double least_gain = 2;
-  // Unless the queues are draining sooner, a task is expected to wait for this many times its age again,
+  // A task that may spawn is expected to wait for this many times its age again,
   double trust_in_age = 1;
   // and a machine to stay busy for this many times as long as it has been.
   double trust_in_load = 2;
