@@ -140,7 +140,13 @@ TEST(Eviction, NoCheckpointTakesADamagedFile) {
 TEST(Eviction, AColdFileThatWasDamagedBeforeARestoreIsSavedAgainAndDoesNoHarm) {
   Settings settings = cramped(often_restored(2));
   settings.faults = {.ended_attempts = 4, .damage_one_in = 1};
-  EXPECT_GT(run_seeds(16, settings, AllAtOnce<2, 1>::program())[Probe::damaged_files_saved], 0U);
+  // A checkpoint must come before the file's reader does.
+  std::uint64_t saved = 0;
+  for (const Duration interval : {5ms, 20ms}) {
+    settings.checkpoint_interval = interval;
+    saved += run_seeds(16, settings, AllAtOnce<2, 1>::program())[Probe::damaged_files_saved];
+  }
+  EXPECT_GT(saved, 0U);
 }
 
 TEST(Eviction, AFullDiskSaysHowMuchWouldDo) {
