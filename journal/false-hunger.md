@@ -59,7 +59,18 @@ Letting the guess hide none of a thief's slowness cost `alignment` 10%. Its task
 
 ## Rules that went or stayed
 
-`input_trips` gained on the H-LU alone, 3 to 5% in the simulator without hints, and is gone. `low_water` stays, since loops of long tasks take 46% longer without it, but its gain on a second shape is within the noise.
+`input_trips` gained on the H-LU alone, 3 to 5% in the simulator without hints, and is gone. `low_water` stays. Without it a loop of long tasks takes 14% longer, and so does `fronts`, by the means of three seeds.
+
+## What it costs elsewhere
+
+Simulated seconds on `--cluster virtual`, the mean of two seeds, with the sizes of [the earlier entry](stealing-by-finish-time.md). "Before" is 16821202.
+
+| | UTS T3 | `fronts` | `catalogue` | H-LU, no hints | With hints | `radiation` | `joins` | `cholesky` | `particles` | `rivers` | `treaps` |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 0.286 | 0.885 | 0.345 | 1.94 | 1.260 | 3.18 | 1.85 | 0.93 | 2.09 | 1.31 | 0.61 |
+| Now | 0.277 | 0.908 | 0.332 | **1.99** | 1.254 | 3.05 | **2.02** | 0.91 | 2.14 | 1.31 | 0.59 |
+
+The last six were only timed.
 
 ## What is left
 
