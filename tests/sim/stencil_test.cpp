@@ -70,6 +70,28 @@ TEST(Stencil, AWorkerThatLeavesForALongTaskHandsOverTheNetwork) {
   run_seeds(1, {.domains = 2, .shape = {1, 2}, .monitored = false}, program_of<time_second_start>(0, 61));
 }
 
+Word delay_since(Word time) { return time_now() - time; }
+
+// Its worker is the only one of its machine.
+task<Word> set_spawn_and_compute(Arguments /*unused*/) {
+  spend(100us);
+  promise<Word> set_at;
+  future<Word> woken = spawn<delay_since>(pinned_to(1), set_at.get_future());
+  co_await spawn<cell>(pinned_to(0), Word{300}, std::vector<future<Word>>());
+  co_await spawn<cell>(pinned_to(2), Word{0}, std::vector<future<Word>>());
+  spend(100us);
+  set_at.set_value(time_now());
+  future<Word> started = spawn<delay_since>(pinned_to(2), time_now());
+  spend(400us);
+  const Word delays = co_await woken + co_await started;
+  expect(delays < 100, fmt::format("the two began after {} us in all", delays));
+  co_return 0;
+}
+
+TEST(Stencil, SetsAndSpawnsLeaveWhileTheirTaskGoesOn) {
+  run_seeds(1, {.domains = 3, .shape = {1, 1}, .monitored = false}, program_of<set_spawn_and_compute>(0, 5));
+}
+
 TEST(Stencil, NorOnAMachineOfSeveralNodes) { run_stencil<500, 530>({.shape = {2, 1}}); }
 
 }  // namespace

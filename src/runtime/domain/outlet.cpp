@@ -4,6 +4,14 @@
 #include "runtime/domain/thread_context.hpp"
 
 namespace troth::runtime {
+namespace {
+
+// A loop of spawns or sets spends one part in this many on sending, after its first few packets.
+constexpr int sending_share = 16;
+constexpr std::chrono::microseconds least_send{4};
+constexpr std::chrono::microseconds first_sends{32};
+
+}  // namespace
 
 std::uint64_t Uplink::total(rma::Count rma::Port::*count) const {
   std::uint64_t sum = 0;
@@ -19,6 +27,17 @@ void Outlet::post(Peer to, const rma::Chain& chain, const rma::Delivery& deliver
     domain.uplink.ports.back().post(*this, to, chain, delivery);
   }
   domain.signals.wake_agent();
+}
+
+void Outlet::send_from_task() {
+  Domain& domain = context_.domain();
+  if (port_ == nullptr || !port_->has_posts() || domain.uplink.slow.load(relaxed)) return;
+  const Instant began = domain.clock.now();
+  // A worker that is looking for tasks sends for all.
+  if (sends_paid_at_ > began + sending_share * first_sends || domain.scheduler.anyone_searching()) return;
+  driver_ != nullptr ? driver_->flush() : domain.signals.wake_agent();
+  const Duration took = std::clamp<Duration>(domain.clock.now() - began, least_send, 2 * first_sends);
+  sends_paid_at_ = std::max(sends_paid_at_, began) + sending_share * took;
 }
 
 rma::Delivery Outlet::paced(std::int64_t priority) const {

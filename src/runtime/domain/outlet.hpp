@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "rma/transport.hpp"
 #include "runtime/domain/frontier.hpp"
 #include "runtime/domain/hastened_readers.hpp"
 #include "runtime/domain/shared_buffers.hpp"
@@ -66,6 +67,10 @@ class Outlet final : public rma::Allocator {
   [[nodiscard]] bool has_port() const { return port_ != nullptr; }
   [[nodiscard]] rma::Port& port() const { return *port_; }
   void post(Peer to, const rma::Chain& chain, const rma::Delivery& delivery);
+  void take_driver(rma::Driver& driver) { driver_ = &driver; }
+  // For a task that may compute on for long. On a fast network it sends what the task has posted, unless that
+  // has lately taken more than its share of the time.
+  void send_from_task();
   // For what a task may be waiting for.
   [[nodiscard]] rma::Delivery paced(std::int64_t priority) const;
   // No two threads of an attempt draw the same sequence.
@@ -93,6 +98,8 @@ class Outlet final : public rma::Allocator {
  private:
   ThreadContext& context_;
   rma::Port* port_ = nullptr;
+  rma::Driver* driver_ = nullptr;  // only in the first node
+  Instant sends_paid_at_;
   std::uint64_t random_state_ = 0;
   ByteWriter head_;
 };

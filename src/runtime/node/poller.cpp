@@ -25,6 +25,7 @@ Poller::Poller(Dataflow& flow, Messenger& messenger, Exchange& exchange)
       is_worker_(&flow.thread() < std::to_address(domain_.scheduler.worker_threads().end())) {
   flow.take_port();
   driver_ = messenger.transport()->make_driver(flow.outlet().port(), flow.outlet());
+  flow.outlet().take_driver(*driver_);
 }
 
 bool Poller::drive() {
