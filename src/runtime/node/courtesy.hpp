@@ -40,7 +40,7 @@ class Courtesy {
     if (used_.sleeps != before.sleeps) return true;
     const bool had_rival =
         used_.preemptions > before.preemptions + 1 && 3 * (used_.ran - before.ran) < 2 * elapsed;
-    rest_ = had_rival ? std::clamp(4 * rest_, 2 * period, longest_rest) : Duration{};
+    rest_ = had_rival ? std::clamp(2 * rest_, period, longest_rest) : Duration{};
     spins_again_ = now + rest_;
     return !had_rival;
   }

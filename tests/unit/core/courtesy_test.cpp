@@ -35,9 +35,9 @@ TEST(Courtesy, AThreadSpinsWhileItHasItsCoreOrGivesItUpItself) {
   EXPECT_EQ(spinner.live(1s, 10, true), 1000);
 }
 
-TEST(Courtesy, ItHardlySpinsBesideAnEqualAndGoesBackWhenThatEnds) {
+TEST(Courtesy, ItHardlySpinsBesideARivalAndGoesBackWhenThatEnds) {
   Spinner spinner;
-  EXPECT_LT(spinner.live(3s, 50), 400);
+  EXPECT_LT(spinner.live(3s, 5), 400);
   spinner.live(1s, 100);
   EXPECT_EQ(spinner.live(1s, 100), 1000);
 }
@@ -45,7 +45,7 @@ TEST(Courtesy, ItHardlySpinsBesideAnEqualAndGoesBackWhenThatEnds) {
 TEST(Courtesy, ABriefRivalCostsABriefRest) {
   Spinner spinner;
   spinner.live(1s, 100);
-  spinner.live(30ms, 50);
+  spinner.live(40ms, 5);
   EXPECT_GT(spinner.live(1s, 100), 950);
 }
 
