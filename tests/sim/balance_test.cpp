@@ -273,11 +273,56 @@ Program program() {
   return program_of<root<Side, ByPromises>>(2 * Side - 1, Side * Side + 1);
 }
 
+// The same, with a task to spawn each row.
+using Row = std::vector<future<std::uint64_t>>;
+future<std::uint64_t> rows(std::size_t left, Row row) {
+  if (left == 0) return row.back();
+  for (std::size_t at = 1; at < row.size(); ++at) row[at] = spawn<cell>(row[at], row[at - 1]);
+  return spawn<rows>(left - 1, std::move(row));
+}
+template <std::size_t Side>
+future<std::uint64_t> by_rows(const Arguments& /*arguments*/) {
+  return spawn<rows>(Side, Row(Side + 1, ready<std::uint64_t>(0)));
+}
+
 }  // namespace wavefront
 
 TEST(Balance, AWavefrontsRowsStayWhereTheyBegin) {
-  for (const Program& table : {wavefront::program<128, false>(), wavefront::program<128, true>()})
+  for (const Program& table : {wavefront::program<128, false>(), wavefront::program<128, true>(),
+                               program_of<wavefront::by_rows<128>>(255, 128 * 129 + 2)})
     EXPECT_LT(seconds_of(far_apart(8), table), seconds_of(far_apart(1), table) / 5);
+}
+
+// Each step of a search reads one of many tables, all of which the first machine has made.
+namespace searching {
+
+constexpr std::size_t table_bytes = 1024 * kibibyte;
+constexpr std::size_t tables = 64;
+constexpr int height = 13;
+using Library = std::vector<future<Block>>;
+
+future<std::uint64_t> search(std::uint64_t key, int left, const future<Library>& shared,
+                             const Library& library, const Block& table) {
+  spend(500us);
+  if (left == 0) return ready(table[0]);
+  std::vector<future<std::uint64_t>> scores;
+  for (const std::uint64_t next : {mix(key, 1), mix(key, 2)})
+    scores.push_back(spawn<search>(next, left - 1, shared, shared, library[next % tables]));
+  return spawn<add_up>(scores);
+}
+future<std::uint64_t> root(const Arguments& /*arguments*/) {
+  Library library(tables);
+  for (future<Block>& table : library) table = ready(filled(table_bytes, 1));
+  const future<Library> shared = ready(library);
+  return spawn<search>(std::uint64_t{0}, height, shared, shared, library[0]);
+}
+
+}  // namespace searching
+
+TEST(Balance, ReadersOfManyTablesGatherWhereEachIs) {
+  using namespace searching;
+  const Probes probes = run_seeds(1, far_apart(16), program_of<root>(1 << height, 3 * (1 << height) - 1));
+  EXPECT_LT(probes[Probe::network_bytes], 15 * tables * table_bytes / 2);
 }
 
 // Each passes a word to the next at every step, and has done no work when it first waits.

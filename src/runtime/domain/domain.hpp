@@ -125,7 +125,8 @@ struct KindRecord {
   std::atomic<std::uint32_t> input_bytes{0};  // of its largest input; this and the rest are the Placer's
   std::atomic<bool> spawns{false};
   std::atomic<bool> walks{false};          // it spawns, and an input has held futures
-  std::atomic<std::uint32_t> last_row{0};  // this and the next: see place/dealer.hpp
+  std::atomic<std::uint32_t> last_row{0};  // from here on, see place/dealer.hpp
+  std::atomic<std::uint32_t> last_work{0};
   std::atomic<Instant> awaited_since{};
   std::atomic<std::uint32_t> steps{0};
   std::atomic<std::uint64_t> steps_nanoseconds{0};

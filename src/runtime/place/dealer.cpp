@@ -17,6 +17,16 @@ bool converses(Task& task) {
          std::ranges::count(task.arguments->handles(), Role::future, &Handle::role) != 0;
 }
 
+bool may_be_dealt(const TaskSpec& spec) {
+  return spec.team.is_whole() && (spec.flags & (TaskSpec::unsure | TaskSpec::group)) == 0;
+}
+
+// All workers read a kind's record, so a recursion must not write it.
+void update(std::atomic<std::uint32_t>& figure, std::uint64_t value) {
+  value = std::min<std::uint64_t>(value, UINT32_MAX);
+  if (figure.load(relaxed) != value) figure.store(static_cast<std::uint32_t>(value), relaxed);
+}
+
 }  // namespace
 
 // The trail as this segment sees it.
@@ -36,39 +46,37 @@ std::uint32_t Dealer::bytes_of(const Cell& cell, Trail trail) const {
 }
 
 std::optional<DomainIndex> Dealer::place(Task& child, std::uint64_t work) {
-  if (!std::exchange(is_open_, true))
+  if (!std::exchange(loop_.is_open, true))
     segment_ = 1 + child_name(child.spec.name, segment_) % (Trail::segments - 1);
   made_ = Trail{};
   if (child.arguments->handle_count > Rules::most_handles) return std::nullopt;
   if (work < KindRecord::slight_nanoseconds && !converses(child)) return place_slight(child);
 
-  ++position_;
+  ++loop_.position;
+  if (!domain_.kinds[child.spec.kind].spawns.load(relaxed)) loop_.work += work;
   Inputs inputs = read_inputs(child);
-  inputs.is_awaited = inputs.is_awaited || converses(child);
+  Trail& chain = inputs.trail;
   const std::uint32_t last_row = inputs.distance == UINT32_MAX ? count_in_row(child.spec.kind) : 0;
-  made_->uses = std::min<std::uint32_t>(inputs.trail.uses + 1, Trail::most_uses);
-  std::optional<DomainIndex> taker;
-  // A lone task whose input is here would only add a trip.
-  if (inputs.trail.is_settled != 0 &&
-      (!inputs.chain->is_set() || inputs.trail.is_made_there != 0 || last_row != 0)) {
-    taker = inputs.trail.place();
-  } else {
-    taker = deal(child, inputs, last_row);
-  }
-  made_->is_settled = taker ? 1 : 0;
-  if (inputs.chain == nullptr) return taker;
-  inputs.trail.is_continued = 1;
+  if (loop_.position == 1 && last_row == 0) loop_.base = deal_whole(child, inputs);
+  made_->uses = std::min<std::uint32_t>(chain.uses + 1, Trail::most_uses);
+
+  // A lone task whose input is here would only add a trip by following it.
+  const bool is_moved = loop_.base && loop_.rows.front().count < Rules::shortest_loop;
+  const bool follows = chain.is_settled != 0 && (chain.is_made_there != 0 ||
+                                                 (!is_moved && (last_row != 0 || !inputs.chain->is_set())));
+  const std::optional<DomainIndex> taker = follows ? chain.place() : deal(child, inputs, last_row);
   if (taker) {
-    inputs.trail.is_settled = 1;
-    inputs.trail.machine = *taker;
+    made_->is_settled = chain.is_settled = 1;
+    chain.machine = *taker;
   }
-  inputs.trail.leave_in(domain_, *inputs.chain);
-  return taker;
+  chain.is_continued = 1;
+  if (inputs.chain != nullptr) chain.leave_in(domain_, *inputs.chain);
+  return taker ? taker : loop_.base;
 }
 
 // Of the chains that it could continue it takes the heaviest, then the longest, and then the first.
 Dealer::Inputs Dealer::read_inputs(Task& child) const {
-  Inputs inputs;
+  Inputs inputs{.is_awaited = converses(child)};
   std::uint64_t best = 0;
   for (const Handle& handle : child.arguments->handles()) {
     if (handle.cell == nullptr || (handle.role != Role::input && handle.role != Role::future)) continue;
@@ -106,8 +114,8 @@ std::optional<DomainIndex> Dealer::place_slight(Task& child) {
     made_->uses = std::max(made_->uses, trail.uses);
     if (cell.is_set() && trail.is_made_there == 0 && cell.value_bytes.load(relaxed) < Rules::message_bytes)
       continue;
-    if (trail.is_settled == 0 || (cell.away && cell.is_set()) ||
-        taker.value_or(trail.place()) != trail.place())
+    const bool has_place = trail.is_settled != 0 || (trail.is_made_there != 0 && loop_.base);
+    if (!has_place || (cell.away && cell.is_set()) || taker.value_or(trail.place()) != trail.place())
       return std::nullopt;
     taker = trail.place();
     saves = saves || usual_bytes > Rules::message_bytes ||
@@ -115,31 +123,41 @@ std::optional<DomainIndex> Dealer::place_slight(Task& child) {
     trail.readers += trail.readers < Trail::most_readers ? 1 : 0;
     trail.leave_in(domain_, cell);
   }
-  made_->is_settled = saves ? 1 : 0;
+  made_->is_settled = saves && taker != loop_.base ? 1 : 0;
   return saves ? taker : std::nullopt;
 }
 
 // Returns the length of the last such row, or 0 if that was no loop.
 std::uint32_t Dealer::count_in_row(std::uint32_t kind) {
   const auto row =
-      std::ranges::find_if(rows_, [&](Row each) { return each.kind == kind || each.count == 0; });
-  if (row == rows_.end()) return 0;
+      std::ranges::find_if(loop_.rows, [&](Row each) { return each.kind == kind || each.count == 0; });
+  if (row == loop_.rows.end()) return 0;
   *row = {kind, row->count + 1};
   return domain_.kinds[kind].last_row.load(relaxed);
 }
 
+// A segment that began narrow last time, and had much work, goes to the next machine as a whole.
+std::optional<DomainIndex> Dealer::deal_whole(Task& first, const Inputs& inputs) {
+  const Duration work(domain_.kinds[first.spec.kind].last_work.load(relaxed));
+  const auto is_ready = [](const Waiter& input) { return input.cell->is_set(); };
+  if (work == Duration{} || !may_be_dealt(first.spec) || std::ranges::all_of(first.waiters(), is_ready))
+    return std::nullopt;
+  await_timing(first.spec.kind, false);
+  const Duration move = move_cost(domain_, 0, inputs.own_bytes + inputs.shared_bytes).delay;
+  return work >= Rules::moves_for_whole * move ? next_taker(first.spec, 0, 1) : std::nullopt;
+}
+
 std::optional<DomainIndex> Dealer::deal(Task& child, const Inputs& inputs, std::uint32_t last_row) {
   const TaskSpec& spec = child.spec;
-  const bool is_due = last_row != 0 || (inputs.is_awaited && position_ > Rules::shortest_loop);
-  if (!is_due || !spec.team.is_whole() || (spec.flags & (TaskSpec::unsure | TaskSpec::group)) != 0)
-    return std::nullopt;
+  const bool is_due = last_row != 0 || (inputs.is_awaited && loop_.position > Rules::shortest_loop);
+  if (!is_due || !may_be_dealt(spec)) return std::nullopt;
 
   PeerLoads& loads = domain_.peer_loads;
   await_timing(spec.kind, false);
   const KindRecord& kind = domain_.kinds[spec.kind];
   const std::uint64_t work = work_of(child);
   const std::uint64_t before =
-      inputs.distance != UINT32_MAX ? inputs.distance : std::max(last_row, position_);
+      inputs.distance != UINT32_MAX ? inputs.distance : std::max(last_row, loop_.position);
   const Duration slack(before * work / domain_.scheduler.workers());
   // Those that share an input all wait for the whole of it.
   if (work < KindRecord::slight_nanoseconds || slack < move_cost(domain_, 0, 2 * inputs.shared_bytes).delay)
@@ -152,14 +170,13 @@ std::optional<DomainIndex> Dealer::deal(Task& child, const Inputs& inputs, std::
   }
   if (Duration(work) < work_worth_moving(child, Duration(loads.nanoseconds_to_move(bytes))))
     return std::nullopt;
-  if (!inputs.is_awaited && !taker_ && !PeerLoads::spend(loads.splits)) return std::nullopt;
+  if (!inputs.is_awaited && loop_.dealt_at == 0 && !PeerLoads::spend(loads.splits)) return std::nullopt;
 
   const bool is_in_segment = inputs.trail.is_made_there != 0;
-  const std::uint32_t gap = position_ - std::exchange(dealt_at_, position_);
-  const DomainIndex taker =
-      next_taker(spec, is_in_segment ? distance_to(inputs.trail) : last_row, is_in_segment ? gap : 1);
-  if (loads.standing(taker).short_of_memory != 0 || loads.share(taker).is_dropped()) return std::nullopt;
-  return taker;
+  const std::uint32_t width = is_in_segment ? distance_to(inputs.trail) : last_row;
+  if (loop_.dealt_at == 0 && width != 0) taker_.reset();  // so that each round begins alike
+  const std::uint32_t step = loop_.position - std::exchange(loop_.dealt_at, loop_.position);
+  return next_taker(spec, width, is_in_segment ? step : 1);
 }
 
 // Coroutines that converse must gain from a move in each of their steps.
@@ -197,7 +214,7 @@ void Dealer::await_timing(std::uint32_t number, bool is_patient) const {
 
 // `width` is the number of spawns in which the chains come round again, or 0 if that is unknown. This one is
 // `step` of those after the last.
-DomainIndex Dealer::next_taker(const TaskSpec& spec, std::uint32_t width, std::uint32_t step) {
+std::optional<DomainIndex> Dealer::next_taker(const TaskSpec& spec, std::uint32_t width, std::uint32_t step) {
   const Topology& topology = domain_.attempt.topology;
   const auto workers_of = [&](DomainIndex machine) {
     return topology.shape(machine).nodes * topology.shape(machine).workers;
@@ -217,7 +234,9 @@ DomainIndex Dealer::next_taker(const TaskSpec& spec, std::uint32_t width, std::u
     room_ += workers_of(*taker_);
   }
   room_ -= share;
-  return *taker_;
+  const PeerLoads& loads = domain_.peer_loads;
+  return loads.standing(*taker_).short_of_memory != 0 || loads.share(*taker_).is_dropped() ? std::nullopt
+                                                                                           : taker_;
 }
 
 // A task that is given a promise is taken to set it.
@@ -225,9 +244,9 @@ void Dealer::leave_trails(Task& child, Cell& result) {
   Trail trail = *std::exchange(made_, std::nullopt);
   trail.segment = segment_;
   trail.is_made_there = 1;
-  trail.position = position_ % Trail::positions;
+  trail.position = loop_.position % Trail::positions;
   trail.machine = child.start_domain % PeerLoads::most_domains;
-  trail.is_settled |= result.away ? 1 : 0;
+  trail.is_settled |= result.away && child.start_domain != loop_.base ? 1 : 0;
   trail.maker = child.spec.kind % makers_.size();
   makers_[trail.maker] = child.spec.kind;
   trail.leave_in(domain_, result);
@@ -236,16 +255,14 @@ void Dealer::leave_trails(Task& child, Cell& result) {
   }
 }
 
-// All workers read a kind's record, so a recursion must not write it.
 void Dealer::close() {
-  for (const Row row : std::exchange(rows_, {})) {
-    std::atomic<std::uint32_t>& last = domain_.kinds[row.kind].last_row;
-    const std::uint32_t length = row.count < Rules::shortest_loop ? 0 : row.count;
-    if (row.count != 0 && last.load(relaxed) != length) last.store(length, relaxed);
+  for (const Row row : loop_.rows) {
+    if (row.count != 0)
+      update(domain_.kinds[row.kind].last_row, row.count < Rules::shortest_loop ? 0 : row.count);
   }
-  is_open_ = false;
-  position_ = dealt_at_ = 0;
-  taker_.reset();
+  if (const Row first = loop_.rows.front(); first.count != 0)
+    update(domain_.kinds[first.kind].last_work, loop_.position < Rules::shortest_loop ? 0 : loop_.work);
+  loop_ = {};
 }
 
 }  // namespace troth::runtime

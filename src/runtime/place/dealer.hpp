@@ -22,15 +22,17 @@ class Dealer {
 
   // Returns nothing if the child is in no chain that has a machine. `work` is that of its family.
   std::optional<DomainIndex> place(Task& child, std::uint64_t work);
+  // The child stays, and so will the rest of its chain.
+  void keep_chain() { made_->is_settled = 1; }
   // For every child, whether placed here or not.
   void note_result(Task& child, Cell& result) {
     if (made_) leave_trails(child, result);
   }
   // Of a value that may not exist yet, or 0 if there is no telling.
   [[nodiscard]] std::uint32_t bytes_of(const Cell& cell, Trail trail) const;
-  [[nodiscard]] bool is_open() const { return is_open_; }
+  [[nodiscard]] bool is_open() const { return loop_.is_open; }
   void end_segment() {
-    if (is_open_) close();
+    if (loop_.is_open) close();
   }
 
  private:
@@ -38,6 +40,16 @@ class Dealer {
   struct Row {
     std::uint32_t kind = 0;
     std::uint32_t count = 0;
+  };
+
+  // The running segment.
+  struct Loop {
+    bool is_open = false;
+    std::uint32_t position = 0;  // counts its children that are not slight
+    std::uint32_t dealt_at = 0;  // a position
+    std::uint64_t work = 0;      // of those that spawn nothing
+    std::array<Row, 4> rows{};
+    std::optional<DomainIndex> base;  // where it has been dealt as a whole
   };
 
   // What a child's inputs say.
@@ -52,28 +64,26 @@ class Dealer {
 
   [[nodiscard]] Trail visit(Cell& cell) const;
   [[nodiscard]] std::uint32_t distance_to(Trail trail) const {
-    return (position_ - trail.position) % Trail::positions;
+    return (loop_.position - trail.position) % Trail::positions;
   }
   Inputs read_inputs(Task& child) const;
   std::optional<DomainIndex> place_slight(Task& child);
   std::uint32_t count_in_row(std::uint32_t kind);
+  std::optional<DomainIndex> deal_whole(Task& first, const Inputs& inputs);
   std::optional<DomainIndex> deal(Task& child, const Inputs& inputs, std::uint32_t last_row);
   [[nodiscard]] std::uint64_t work_of(Task& child) const;
   void await_timing(std::uint32_t number, bool is_patient) const;
-  DomainIndex next_taker(const TaskSpec& spec, std::uint32_t width, std::uint32_t step);
+  std::optional<DomainIndex> next_taker(const TaskSpec& spec, std::uint32_t width, std::uint32_t step);
   void leave_trails(Task& child, Cell& result);
   void close();
 
   Domain& domain_;
   std::uint32_t segment_ = 0;
-  bool is_open_ = false;
-  std::uint32_t position_ = 0;  // counts the segment's children that are not slight
-  std::optional<Trail> made_;   // for the child that has no result yet
-  std::array<Row, 4> rows_{};
+  Loop loop_;
+  std::optional<Trail> made_;                          // for the child that has no result yet
   std::array<std::uint32_t, Trail::makers> makers_{};  // recent kinds
   std::optional<DomainIndex> taker_;
-  double room_ = 0;             // that is left of the taker's run, in workers
-  std::uint32_t dealt_at_ = 0;  // a position
+  double room_ = 0;  // that is left of the taker's run, in workers
 };
 
 }  // namespace troth::runtime

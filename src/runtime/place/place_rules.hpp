@@ -25,9 +25,12 @@ struct PlaceRules {
   static constexpr std::uint32_t message_bytes = 4096;
   // Readers gather at a value of this size.
   static constexpr std::uint32_t heavy_bytes = 128 << 10;
-  // A machine fetches a copy of one for work that takes this many times as long as that does.
-  static constexpr std::uint32_t work_for_copy = 16;
-  // A family is sent away if its work is this many times its values' transfer.
+  // A worker that has sent this many readers in a row to one of those fetches a copy.
+  static constexpr std::uint32_t readers_for_copy = 2;
+  // A narrow loop moves as a whole if its work takes this many times as long as the move.
+  static constexpr std::uint32_t moves_for_whole = 8;
+  // A family is sent away if its work is this many grains, and this many times its values' transfer.
+  static constexpr std::uint32_t grains_for_family = 2;
   static constexpr std::uint32_t work_for_transfer = 4;
   // So many siblings that begin with one input go to one machine. So many of a task's inputs are compared.
   static constexpr std::uint32_t families_a_draw = 2;

@@ -1,32 +1,16 @@
 #include "runtime/place/placer.hpp"
 
-#include <bit>
-
 #include "runtime/domain/names.hpp"
 #include "runtime/place/move_cost.hpp"
 #include "runtime/place/place_rules.hpp"
+#include "runtime/place/ranks.hpp"
 
 namespace troth::runtime {
 namespace {
 
 constexpr std::uint16_t most_samples = 500;
-constexpr std::uint32_t longest_rank = 62;  // bits
 constexpr int most_declines = 128;
 constexpr std::uint8_t deepest = KindRecord::depths - 1;
-
-// A slight task has priority 0, and keeps its rank for its children in the words of its place, if it has
-// none.
-std::int64_t rank_of(const TaskSpec& spec) {
-  if (spec.priority != 0 || spec.place.by != place::rule::anywhere) return spec.priority;
-  return static_cast<std::int64_t>(std::uint64_t{spec.place.first} << 32 | spec.place.second);
-}
-
-void set_rank(TaskSpec& spec, std::int64_t rank, bool slight) {
-  spec.priority = slight ? 0 : rank;
-  if (spec.place.by != place::rule::anywhere) return;
-  spec.place.first = static_cast<std::uint32_t>(rank >> 32);
-  spec.place.second = static_cast<std::uint32_t>(rank);
-}
 
 // All workers read a mean, so it is written only when it changes much.
 void blend(std::atomic<std::uint32_t>& mean, std::uint64_t sample) {
@@ -56,7 +40,7 @@ void Placer::choose(Task& parent, Task& child, const hints* wishes) {
     peer_loads.note_priority();
   } else if (gives_ranks()) {
     if (wishes == nullptr || !wishes->droppable)
-      rank(parent.spec, spec, family < KindRecord::slight_nanoseconds, segment_.ranked);
+      give_rank(parent.spec, spec, family < KindRecord::slight_nanoseconds, segment_.ranked);
   } else if (std::exchange(spec.rank_bits, 0) != 0) {
     spec.priority = 0;
   }
@@ -105,33 +89,13 @@ void Placer::choose(Task& parent, Task& child, const hints* wishes) {
   return family;
 }
 
-// A rank is a binary fraction. Each child appends its number, in a code that keeps order and has no end.
-[[gnu::always_inline]] inline void Placer::rank(const TaskSpec& parent, TaskSpec& child, bool slight,
-                                                std::uint32_t& ranked) {
-  // A trial must keep its turn, however long it goes on.
-  const bool afresh = child.depth < parent.depth && (parent.flags & TaskSpec::scoped) == 0;
-  if (slight && parent.priority == 0 && !afresh) return;
-  std::int64_t rank = afresh ? 0 : rank_of(parent);
-  if (afresh) child.rank_bits = 0;
-  const std::uint64_t number = slight ? ranked : ranked++;
-  const auto group = static_cast<std::uint32_t>(std::bit_width(number | 1)) - 1;
-  const std::uint32_t digits = std::max(group, 1U);
-  if (const std::uint32_t length = child.rank_bits + group + 1 + digits; length <= longest_rank) {
-    const std::uint64_t ones = (std::uint64_t{1} << group) - 1;
-    const std::uint64_t code = ones << (digits + 1) | (number & ((std::uint64_t{1} << digits) - 1));
-    rank += static_cast<std::int64_t>(code << (longest_rank - length));
-    child.rank_bits = static_cast<std::uint8_t>(length);
-  }
-  set_rank(child, rank, slight);
-}
-
 void Placer::put_in_turn(const TaskSpec& parent, TaskSpec& child) {
   if (parent.has_given_priority()) return;
   child.rank_bits = parent.rank_bits;
-  rank(parent, child, false, segment_.ranked_droppable);
+  give_rank(parent, child, false, segment_.ranked_droppable);
   // Slight siblings have one rank, but their trials must not.
   if (std::uint32_t turn = parent.ordinal; (parent.flags & TaskSpec::scoped) == 0)
-    rank(TaskSpec(child), child, false, turn);
+    give_rank(TaskSpec(child), child, false, turn);
 }
 
 // Every domain picks the same taker for a place, so what the program put together stays together.
@@ -160,7 +124,7 @@ DomainIndex Placer::taker_of(Team team, troth::place where, DomainIndex named, b
 }
 
 // For a child with an input that came in a value or a task, and has no copy here.
-std::optional<DomainIndex> Placer::gather(Task& parent, Task& child) const {
+std::optional<DomainIndex> Placer::gather(Task& parent, Task& child) {
   const KindRecord& kind = domain_.kinds[child.spec.kind];
   const auto absent = std::ranges::find_if(child.waiters(), [&](const Waiter& input) {
     return input.cell->away && !input.cell->is_set() && !input.cell->wanted.load(relaxed);
@@ -178,17 +142,21 @@ std::optional<DomainIndex> Placer::gather(Task& parent, Task& child) const {
   }
   const std::uint32_t bytes = kind.input_bytes.load(relaxed);
   if (bytes < PlaceRules::heavy_bytes || cell.address.creator == domain_.space) return std::nullopt;
-  // By lot, so that a machine fetches a copy once it has sent away enough work to pay for one.
-  const std::uint64_t price = PlaceRules::work_for_copy * domain_.peer_loads.nanoseconds_to_move(bytes);
-  if (child.spec.name % (price + 1) < kind.nanoseconds.load(relaxed)) return std::nullopt;
+  gathered_ = std::exchange(gathered_at_, cell.address) == cell.address ? gathered_ + 1 : 1;
+  if (gathered_ > PlaceRules::readers_for_copy) return std::nullopt;
   return cell.address.home != cell.address.creator ? home : draw(child.spec, lot_of(cell));
 }
 
 std::optional<DomainIndex> Placer::scatter(Task& parent, Task& child, std::uint64_t family) {
   PeerLoads& loads = domain_.peer_loads;
-  if (!domain_.kinds[child.spec.kind].spawns.load(relaxed) ||
-      family < loads.grain_nanoseconds.load(relaxed) || !std::exchange(segment_.kept_large, true))
+  const KindRecord& kind = domain_.kinds[child.spec.kind];
+  if (!kind.spawns.load(relaxed) ||
+      family / PlaceRules::grains_for_family < loads.grain_nanoseconds.load(relaxed))
     return std::nullopt;
+  if (!std::exchange(segment_.kept_large, true)) {
+    dealer_.keep_chain();
+    return std::nullopt;
+  }
   const std::uint64_t bytes = bytes_to_move(
       domain_, child, [&](const Cell& cell) { return dealer_.bytes_of(cell, Trail::of(domain_, cell)); });
   if (PlaceRules::work_for_transfer * loads.nanoseconds_to_move(bytes) >= family ||
@@ -200,7 +168,10 @@ std::optional<DomainIndex> Placer::scatter(Task& parent, Task& child, std::uint6
   const auto first = std::ranges::find_if(inputs, [&](const Waiter& input) {
     return std::ranges::count(inputs_of(parent), input.cell, &Waiter::cell) == 0;
   });
-  if (first == inputs.end()) return draw(child.spec, child.spec.name);
+  if (first == inputs.end()) {
+    const bool is_tied = kind.input_bytes.load(relaxed) >= PlaceRules::heavy_bytes && !inputs.empty();
+    return is_tied ? domain_.index : draw(child.spec, child.spec.name);
+  }
   const std::uint64_t lot = lot_of(*first->cell);
   auto& [drawn, families] = draws_[lot % draws_.size()];
   families = std::exchange(drawn, lot + parent.spec.name) == lot + parent.spec.name ? families + 1 : 1;

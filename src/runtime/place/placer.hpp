@@ -71,10 +71,9 @@ class Placer {
   void put_in_turn(const TaskSpec& parent, TaskSpec& child);
   std::uint64_t expect(Task& parent, TaskSpec& child);
   void sample(Task& task);
-  void rank(const TaskSpec& parent, TaskSpec& child, bool slight, std::uint32_t& ranked);
   [[nodiscard]] DomainIndex taker_of(Team team, troth::place where, DomainIndex named, bool is_task) const;
   DomainIndex start_of_unplaced(Task& parent, Task& child, std::uint64_t family);
-  [[nodiscard]] std::optional<DomainIndex> gather(Task& parent, Task& child) const;
+  std::optional<DomainIndex> gather(Task& parent, Task& child);
   std::optional<DomainIndex> scatter(Task& parent, Task& child, std::uint64_t family);
   [[nodiscard]] DomainIndex draw(const TaskSpec& child, std::uint64_t lot) const;
 
@@ -82,6 +81,8 @@ class Placer {
   const bool active_;
   Segment segment_;
   Dealer dealer_{domain_};
+  Address gathered_at_;                     // the last heavy value that a child was sent to
+  std::uint32_t gathered_ = 0;              // and how many in a row
   std::array<Sampling, 1024> samplings_{};  // by a hash of kind and depth
   std::array<std::pair<std::uint64_t, std::uint32_t>, 16>
       draws_{};  // recent lots, and the siblings that have had each
