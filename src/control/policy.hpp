@@ -91,11 +91,17 @@ using Partners = std::vector<std::vector<std::uint32_t>>;
 // everything again. No part has all of its copies under one label, if there are several, or close together
 // in the order. Partners form closed groups, which leaves the fewest sets of machines whose loss takes a
 // part. `failure_domains` are by position too, or none.
-[[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {});
+[[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {},
+                                       std::size_t extra = 0);
 // The same, with distance measured in the order of labels and names, which positions leave when machines come
-// and go.
+// and go. Any `extra` partners come last, and change nothing for the others.
 [[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous,
-                                       Names failure_domains = {});
+                                       Names failure_domains = {}, std::size_t extra = 0);
+
+// While a job's losses come sooner than its repairs end, each part has a third copy, so that an heir is not
+// the last holder of one. An attempt that has lasted this long does without it again. See
+// journal/third-copy.md.
+inline constexpr std::chrono::minutes third_copy_time{2};
 
 struct Complaint {
   std::string from;

@@ -47,9 +47,9 @@ bool Partner::send_once(const std::vector<SavedPart>& parts,
   return true;
 }
 
-FileSizes Partner::hold(const SavedPart& piece) {
+FileSizes Partner::hold(const SavedPart& piece, std::uint64_t later_bytes) {
   const std::shared_ptr<Connection> connection = connect();
-  FileSizes lacking = CheckpointStore::ask_to_hold(*connection, job_, token_, piece);
+  FileSizes lacking = CheckpointStore::ask_to_hold(*connection, job_, token_, piece, later_bytes);
   lingering_ = {connection, now() + stream_linger};
   return lacking;
 }

@@ -88,19 +88,26 @@ Partners previous_partners(const std::vector<PreparedMachine>& machines) {
   return partners;
 }
 
-// Of several holders it is the first, which works unless none does.
+// Of several holders it is the saver, whose partners need most of those files anyway, or else the first.
 void list_repairs(Layout& layout, std::uint32_t parts, const std::vector<PreparedMachine>& machines) {
   const Holders holders = holders_of(machines, &Share::committed);
   for (std::uint32_t part = 0; part < parts && !planted<"commit-left-unrepaired">; ++part) {
-    if (const std::size_t count = holders.count(part); count > 0 && count <= partners_wanted(machines.size()))
-      layout.repairs.emplace_back(*holders.lower_bound(part));
+    const auto [first, end] = holders.equal_range(part);
+    if (first == end) continue;
+    const auto saver = std::find_if(first, end, [&](const auto& holder) {
+      const Share& share = *machines[holder.second].share;
+      return !share.domains.empty() && std::ranges::count(share.committed.own, part) > 0;
+    });
+    const std::uint32_t sender = (saver != end ? saver : first)->second;
+    if (holders.count(part) <= layout.partners[sender].size()) layout.repairs.emplace_back(part, sender);
   }
 }
 
 }  // namespace
 
 Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts) {
+                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts,
+                   bool wants_third_copy) {
   Layout layout{.attempt = attempt, .key = std::move(key)};
   Names names;
   Names failure_domains;
@@ -109,11 +116,12 @@ Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
     failure_domains.push_back(failure_domain);
     layout.domains.insert(layout.domains.end(), share->domains.begin(), share->domains.end());
   }
+  const std::size_t extra = wants_third_copy && partners_wanted(machines.size()) == 1 ? 1 : 0;
+  layout.partners = choose_partners(names, previous_partners(machines), failure_domains, extra);
   layout.is_from_young = young_parts > 0 && !planted<"young-cut-ignored"> &&
                          restore(layout, young_parts, machines, &Share::young);
   layout.is_from_young ? list_repairs(layout, parts, machines)
                        : (void)restore(layout, parts, machines, &Share::committed);
-  layout.partners = choose_partners(names, previous_partners(machines), failure_domains);
   return layout;
 }
 

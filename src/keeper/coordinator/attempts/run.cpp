@@ -55,11 +55,12 @@ std::vector<Finding> Run::findings() const {
   return found;
 }
 
-Layout Run::lay_out(std::string key) const {
+Layout Run::lay_out(std::string key, bool wants_third_copy) const {
   std::vector<PreparedMachine> machines;
   for (const std::string& name : order_.machines)
     machines.push_back({name, roster_.find(name)->report.member.failure_domain, share_of(machines.size())});
-  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines, order_.young.parts);
+  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines, order_.young.parts,
+                     wants_third_copy);
 }
 
 Names Run::identities() const {
