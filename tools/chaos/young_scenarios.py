@@ -12,22 +12,21 @@ from medley_scenarios import run_chain
 from record import Json
 from stage import Stage, scenario
 
-MEBIBYTES_EACH = 12
-MEGABITS = 24  # so an heir's repair takes over 8 s
+MEBIBYTES_EACH = 12  # so an heir's repair takes over 8 s
 slow_repair = scenario(6, needs_root=True, has_site_etcd=True, workers=1)
 
 
 class Repair:
     """A job that has lost one machine to that fault, and has made young cuts since."""
 
-    def __init__(self, stage: Stage, fault: Fault, rounds: int = 160) -> None:
+    def __init__(self, stage: Stage, fault: Fault, rounds: int = 160, megabits: int = 24) -> None:
         self.stage, self.live = stage, list(stage.machines)
         job = stage.job("hoard", rounds, width=MEBIBYTES_EACH * len(stage.machines), nap_ms=100)
         self.name = stage.start(job)
         stage.reaches(self.name, "tasks", job.width + 10)
         stage.reaches(self.name, "checkpoints", self.look()["checkpoints"] + 2)
         for machine in stage.machines:
-            machine.throttle(MEGABITS)
+            machine.throttle(megabits)
             stage.cluster.disturbed.add(machine)
         self.first_lost = self.bystander()
         self.attempt = self.strike(fault, self.first_lost)
@@ -74,6 +73,22 @@ class Repair:
         self.stage.expect("G4.young", kept and is_young in (None, "young_cut" in attempt),
                           f"{attempt} came after {self.attempt}")
         self.attempt = attempt
+
+    def cut_power(self, late: Machine | None = None) -> None:
+        for machine in self.live:
+            machine.freeze()
+        for machine in self.live:
+            self.stage.inject(self.stage.faults.power_loss, machine)
+        for machine in self.live:
+            machine.mend_network()
+            if machine is not late:
+                self.stage.cluster.restart(machine)
+        if late:
+            eventually(lambda: self.look()["attempts"] > self.attempt["attempt"])
+            time.sleep(3)
+            self.stage.cluster.restart(late)
+        self.expect_new_work_in(self.attempt_after(self.attempt["attempt"]))
+        self.finish()
 
     def finish(self) -> None:
         self.stage.cluster.heal()
@@ -152,15 +167,15 @@ def play_third_copy(stage: Stage) -> None:
 @slow_repair
 def play_power_cut_after_young_cuts(stage: Stage) -> None:
     """All machines lose power, and all but the one that was lost first come back. The young cuts' work is kept."""
-    repair = Repair(stage, stage.faults.power_loss)
-    for machine in repair.live:
-        machine.freeze()
-    for machine in repair.live:
-        stage.inject(stage.faults.power_loss, machine)
-    for machine in repair.live:
-        stage.cluster.restart(machine)
-    repair.expect_new_work_in(repair.attempt_after(repair.attempt["attempt"]))
-    repair.finish()
+    Repair(stage, stage.faults.power_loss).cut_power()
+
+
+@slow_repair
+def play_late_after_power_cut(stage: Stage) -> None:
+    """The same after 16 s of young cuts, but one machine is late. The job waits, though its checkpoint is whole."""
+    repair = Repair(stage, stage.faults.power_loss, rounds=300, megabits=8)
+    time.sleep(16)
+    repair.cut_power(late=repair.bystander())
 
 
 @slow_repair

@@ -257,8 +257,8 @@ void Attempt::follow(const Signal& signal) {
       root.send({{"type", "abandoned"}, {"epoch", signal.abandoned_epoch}});
     }
   }
-  if (signal.paused != before.paused && copier_) {
-    copier_->hurry(signal.paused);
+  if (copier_) copier_->follow(signal);
+  if (signal.paused != before.paused) {
     for (const Domain& domain : domains_) {
       if (domain.process) domain.process->send({{"type", signal.paused ? "pause" : "go_on"}});
     }

@@ -277,7 +277,10 @@ void CheckpointCopier::begin(const SavedPart& piece) {
   }
 }
 
-void CheckpointCopier::hurry(bool hurries) { state_->pace->hurries = hurries; }
+void CheckpointCopier::follow(const Signal& signal) {
+  state_->pace->hurries = signal.paused;
+  state_->pace->expect_losses(signal.seconds_between_losses);
+}
 
 void CheckpointCopier::secure(std::vector<SavedPart> parts, std::function<void(Outcome)> then) {
   queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {

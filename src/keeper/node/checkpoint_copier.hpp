@@ -53,8 +53,9 @@ class CheckpointCopier {
   // Records the parts, which are of one cut, here and on the partners. Calls `then` from its thread.
   // They are on this machine's disk by then.
   void secure(std::vector<SavedPart> parts, std::function<void(Outcome)> then);
-  // A job that is paused has no use for the network, so its copies need no pace.
-  void hurry(bool hurries);
+  // A job that is paused has no use for the network, so its copies need no pace. Frequent losses hasten
+  // repairs.
+  void follow(const Signal& signal);
 
  private:
   struct State;

@@ -6,15 +6,17 @@ namespace troth::keeper {
 namespace {
 
 constexpr std::uint32_t most_streams = 16;
-// A repair goes out just as the job has all its inputs to fetch again, so it may take this much longer.
-constexpr std::uint64_t repair_slowness = 4;
 
 }  // namespace
 
+std::uint64_t FileStreams::pace() const {
+  return pace_->of(burst_bytes_ +
+                   static_cast<std::uint64_t>(static_cast<double>(repair_bytes_) / pace_->repair_slowness));
+}
+
 std::size_t FileStreams::streams_wanted() const {
   const std::uint32_t workers = machine_.shape.nodes * machine_.shape.workers;
-  return std::min<std::size_t>((pace_->of(burst_bytes_) - 1) / launch::stream_pace + 1,
-                               std::clamp(workers, 2U, most_streams));
+  return std::min<std::size_t>((pace() - 1) / launch::stream_pace + 1, std::clamp(workers, 2U, most_streams));
 }
 
 void FileStreams::add(const SavedPart& piece, Purpose purpose) {
@@ -24,7 +26,7 @@ void FileStreams::add(const SavedPart& piece, Purpose purpose) {
     queue_.emplace_back(SavedPart{.attempt = piece.attempt, .epoch = piece.epoch, .files = {file}}, purpose);
   const std::uint64_t bytes = total_bytes(piece.files);
   unsent_bytes_ += bytes;
-  burst_bytes_ += purpose == Purpose::repair ? bytes / repair_slowness : bytes;
+  (purpose == Purpose::repair ? repair_bytes_ : burst_bytes_) += bytes;
   start_streams();
   changed_.notify_all();
 }
@@ -51,7 +53,7 @@ std::map<std::string, std::string> FileStreams::take_hashes() {
 void FileStreams::wait() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return queue_.empty() && sending_ == 0; });
-  burst_bytes_ = 0;
+  burst_bytes_ = repair_bytes_ = 0;
   failed_ = false;
   if (silence_) std::rethrow_exception(std::exchange(silence_, nullptr));
 }
@@ -118,7 +120,7 @@ void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& pi
     partner->set_timeout(bulk_timeout);
     partner->watch_path();
   }
-  partner->pace(pace_->of(burst_bytes_) / streams_wanted());
+  partner->pace(pace() / streams_wanted());
   const std::uint64_t later_bytes = unsent_bytes_ - total_bytes(piece.files);
   lock.unlock();
   Checksum checksum;

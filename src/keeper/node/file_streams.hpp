@@ -2,6 +2,7 @@
 // as that needs. Nothing depends on it: a file that does not arrive is sent with its part.
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <deque>
 
@@ -21,7 +22,14 @@ struct CopyPace {
     return hurries ? full_speed : launch::copy_pace(bytes);
   }
 
+  // A repair goes out just as the job has all its inputs to fetch again, so it may take up to four times as
+  // long. But it should be over well before the next loss.
+  void expect_losses(double seconds_between) {
+    repair_slowness = seconds_between > 0 ? std::clamp(seconds_between / 5, 1.0, 4.0) : 4;
+  }
+
   std::atomic<bool> hurries = false;
+  std::atomic<double> repair_slowness = 4;
 };
 
 // Any thread may use it. Its own threads keep it until they have been idle for a while.
@@ -49,7 +57,8 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
   void cancel();
 
  private:
-  // These three require the mutex.
+  // These four require the mutex.
+  [[nodiscard]] std::uint64_t pace() const;
   [[nodiscard]] std::size_t streams_wanted() const;
   void start_streams();
   void drop_queue();
@@ -68,7 +77,8 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
   std::deque<std::pair<SavedPart, Purpose>> queue_;  // of one file each
   std::map<std::string, std::string> hashes_;
   std::uint64_t unsent_bytes_ = 0;
-  std::uint64_t burst_bytes_ = 0;  // since the last wait(); they set the pace
+  std::uint64_t burst_bytes_ = 0;  // since the last wait(); these two set the pace
+  std::uint64_t repair_bytes_ = 0;
   std::size_t threads_ = 0;
   std::size_t sending_ = 0;
   std::vector<std::weak_ptr<Connection>> connections_;

@@ -198,7 +198,7 @@ class Job {
   [[nodiscard]] bool awaits_earlier_nodes();
   void lay_out();
   [[nodiscard]] bool spares_checkpoint();
-  bool awaits_checkpoint();
+  bool awaits_checkpoint(bool lacks_only_young);
   bool check_identities();
   void settle_checkpoint();
   void finish();

@@ -19,6 +19,8 @@ namespace {
 constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
 constexpr Duration longest_wait_for_checkpoint = 10min;
 constexpr Duration partition_patience = 2min;
+// Less work than this is done again at once, if its young cut has lost a part and the checkpoint has not.
+constexpr double least_awaited_young_seconds = 15;
 
 // An identity is words with spaces between, in quotes.
 std::string words_only_in(const std::string& identity, const std::string& other) {
@@ -238,7 +240,8 @@ void Job::lay_out() {
   if (current_->is_on_trial()) {
     layout = {
         .attempt = layout.attempt, .key = layout.key, .domains = layout.domains, .partners = layout.partners};
-  } else if (layout.restore.empty() && run.order().restore.attempt > 0 && awaits_checkpoint()) {
+  } else if (run.order().restore.attempt > 0 && !layout.is_from_young &&
+             awaits_checkpoint(!layout.restore.empty())) {
     return;
   }
   if (!layout.restore.empty() && !layout.is_from_young) drop_young_cut(record_);
@@ -250,16 +253,23 @@ void Job::lay_out() {
 
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
 // cost. That takes at most twice as long as knowing whether they will return.
-bool Job::awaits_checkpoint() {
+bool Job::awaits_checkpoint(bool lacks_only_young) {
+  const bool has_young = record_.young.cut.attempt != 0;
+  const std::chrono::duration<double> at_stake(record_.checkpoint_seconds -
+                                               (lacks_only_young ? record_.young.committed_seconds : 0));
+  if (lacks_only_young && (!has_young || at_stake.count() < least_awaited_young_seconds)) return false;
+  const char* const outcome = lacks_only_young ? "goes back to an earlier one" : "starts from its root";
   const Roster& roster = leadership_.roster;
   const std::size_t up = roster.count_up();
   if (!root_at_) {
     searches_ = 0;
     missed_at_ = now();
-    const std::chrono::duration<double> at_stake(record_.checkpoint_seconds);
+  }
+  if (!root_at_ || has_young) {
     // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
-    const Duration least = partners_wanted(roster.entries().size()) > 1 ? partition_patience : 0s;
-    root_at_ = now() +
+    const Duration least =
+        partners_wanted(roster.entries().size()) > 1 && !lacks_only_young ? partition_patience : 0s;
+    root_at_ = missed_at_ +
                std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
   }
   // From now on, order_attempt() asks every machine.
@@ -278,11 +288,11 @@ bool Job::awaits_checkpoint() {
     up_when_missed_ = up;
     stop(
         fmt::format("machines that are down may have the rest of the checkpoint; unless they return within "
-                    "{} s, the job starts from its root",
-                    std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count()));
+                    "{} s, the job {}",
+                    std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count(), outcome));
   } else {
-    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it starts from its root",
-                         record_.submission.id));
+    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it {}", record_.submission.id,
+                         outcome));
   }
   return current_->ending().has_value();
 }
