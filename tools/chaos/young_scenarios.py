@@ -1,5 +1,6 @@
 """Faults that come while a repair is under way, and the job has only young cuts. Thin links make that last."""
 
+import signal
 import time
 from collections import Counter
 
@@ -16,6 +17,12 @@ MEBIBYTES_EACH = 12  # so an heir's repair takes over 8 s
 slow_repair = scenario(6, needs_root=True, has_site_etcd=True, workers=1)
 
 
+def thin_links(stage: Stage, megabits: int) -> None:
+    for machine in stage.machines:
+        machine.throttle(megabits)
+        stage.cluster.disturbed.add(machine)
+
+
 class Repair:
     """A job that has lost one machine to that fault, and has made young cuts since."""
 
@@ -25,9 +32,7 @@ class Repair:
         self.name = stage.start(job)
         stage.reaches(self.name, "tasks", job.width + 10)
         stage.reaches(self.name, "checkpoints", self.look()["checkpoints"] + 2)
-        for machine in stage.machines:
-            machine.throttle(megabits)
-            stage.cluster.disturbed.add(machine)
+        thin_links(stage, megabits)
         self.first_lost = self.bystander()
         self.attempt = self.strike(fault, self.first_lost)
         self.await_young_cuts()
@@ -190,6 +195,21 @@ def play_given_up_in_young_cuts(stage: Stage) -> None:
 
 
 @slow_repair
+def play_drain_in_repair(stage: Stage) -> None:
+    """The heir gets notice. It is let go only once others have its parts, so its disk may go too."""
+    repair = Repair(stage, stage.faults.power_loss)
+    heir = repair.heirs()[0]
+    keeper = heir.keeper
+    assert keeper
+    stage.cluster.record.add("notice", machines=[heir.name])
+    keeper.send_signal(signal.SIGTERM)
+    stage.expect("G6.advances", eventually(lambda: keeper.poll() == 0), "the heir did not stop after its notice")
+    stage.inject(stage.faults.empty_disk, heir)
+    repair.expect_new_work_in(repair.attempt_after(repair.attempt["attempt"]), is_young=None)
+    repair.finish()
+
+
+@slow_repair
 def play_hold_in_repair(stage: Stage) -> None:
     """A hold waits for the repair, so the heir's disk may go afterwards."""
     repair = Repair(stage, stage.faults.power_loss)
@@ -211,13 +231,13 @@ def play_thin_medley(stage: Stage) -> None:
     with load(cluster, stage.seed, clients=0, talkers=3, talk=run_chain):
         for _ in range(5):
             time.sleep(rng.choice([2, 4]))
-            for machine in stage.machines:
-                machine.throttle(100)
-                cluster.disturbed.add(machine)
+            thin_links(stage, 100)
             stage.inject(rng.choice([faults.power_loss, faults.kill_machine, faults.isolate]), stage.any_machine())
             time.sleep(rng.uniform(1.5, 4))
             if rng.random() < 0.25:
                 cluster.heal()
+                cluster.settle()  # a keeper that is only starting dies of its notice
+                thin_links(stage, 100)
                 drain_and_strike(stage)
             else:
                 stage.inject(rng.choice(second), stage.target())

@@ -21,14 +21,14 @@ Locations cluster_of(std::size_t count, const Labeller& label = {}) {
 
 std::size_t number_in(const std::string& machine) { return std::stoul(machine.substr(1)); }
 
-Partners partners_in(const Locations& all, const Partners& previous) {
+Partners partners_in(const Locations& all, const Partners& previous, std::size_t extra = 0) {
   Names machines;
   Names labels;
   for (const auto& [machine, label] : all) {
     machines.push_back(machine);
     labels.push_back(label);
   }
-  return choose_partners(machines, previous, labels);
+  return choose_partners(machines, previous, labels, extra);
 }
 
 TEST(Partners, NoLabelHasEveryCopyOfAPartEvenIfItHadBefore) {
@@ -54,6 +54,21 @@ TEST(Partners, NoLabelHasEveryCopyOfAPartEvenIfItHadBefore) {
         }
       }
     }
+  }
+}
+
+TEST(Partners, AnExtraOneChangesNoOtherAndTakesThePlaceOfOneThatIsLost) {
+  for (const std::size_t count : {3U, 8U, 31U, 64U}) {
+    const Locations all = cluster_of(count);
+    const Partners usual = partners_in(all, Partners(count));
+    Partners more = partners_in(all, usual, 1);
+    for (std::size_t machine = 0; machine < count; ++machine) {
+      ASSERT_EQ(more[machine].size(), 2U) << count << " " << machine;
+      EXPECT_EQ(more[machine].front(), usual[machine].front());
+    }
+    EXPECT_EQ(partners_in(all, more, 1), more);
+    more[0].erase(more[0].begin());
+    EXPECT_EQ(partners_in(all, more, 1)[0].front(), more[0].front());
   }
 }
 
