@@ -78,6 +78,10 @@ A model that had not written it tried the first version.
 | After the loss of all checkpoints, a call that nobody awaited never ran, and the program exited with 0. So it did if the job failed during the destructor. | `finish()` throws, and the destructor exits with 1 |
 | On one host, a task that read the standard input gave its value before the job failed | The desk looks first |
 | A forked child kept the node alive, and with SIGCHLD ignored a crash counted as success | The node watches the driver's process, and says itself that it is done |
+| Calls that were placed on another machine piled up there until its memory was full, since the desk counted only its own domain's tasks | The wave that compares libraries also counts them all |
+| In 2 of 30 holds, a get returned a value that the final cut lacked, so a task that reads the clock ran again | No value is taken during a pause |
+
+It also made 58,000 gets and 700 emits through 58 faults of 17 kinds, and all were right.
 
 ## Left out
 

@@ -74,7 +74,7 @@ class driver {
   driver(const driver&) = delete;
   driver& operator=(const driver&) = delete;
 
-  // Waits for every call, and ends the job. Throws troth::error if some call may not have run.
+  // Waits for every call, and ends the job. Throws troth::error if that has failed, or has lost calls.
   static void finish() { detail::finish_driver(); }
 
   // call<f>(arguments...) or call<f>({hints}, arguments...) is as spawn, with remotes in place of futures.

@@ -22,15 +22,15 @@ OwnedParcel fetch(Cell* cell, Fingerprinter fingerprinter);
 // Leaves out the padding of the parcel that `encode_again` makes.
 std::uint64_t fingerprint_without_padding(Parcel& value, Parcel* (*encode_again)(Parcel&));
 
+template <class T>
+concept HasPaddedElements = !is_dense<typename T::value_type>();
+
 struct MayHavePadding {
   template <class T>
-  static constexpr bool passes = [] {
-    if constexpr (is_a<T, buffer> || is_span<T>) {
-      return !is_dense<typename T::value_type>();
-    } else {
-      return AsBytes<T> || is_a<T, any>;
-    }
-  }();
+  static constexpr bool passes = AsBytes<T> || is_a<T, any> || requires {
+    requires is_a<T, buffer> || is_span<T>;
+    requires HasPaddedElements<T>;
+  };
 };
 
 template <class T>

@@ -141,6 +141,9 @@ Json keep_linked(Client& client, OwnDriver& driver, const Addressee& job, Emitte
     request.update({{"moment", emitted.moment()}, {"at_once", is_wanted}});
     if (is_busy) request["driver_is_busy"] = *is_busy;
     Json summary = client.poll("wait", request);
+    if (summary.contains("unheard") &&
+        !security::Credentials::exist_in(client.dir() / keeper::credentials_folder))
+      throw std::runtime_error(fmt::format("the cluster of {} has been removed", client.dir().string()));
     if (!summary.contains("again")) {
       if (keeper::has_ended(summary.at("state"))) return summary;
       const Json& desk = summary.at("desk");
@@ -170,7 +173,13 @@ std::string link(OwnDriver& driver, JobCommandOptions& options, const Names& com
   submit(client, parcel, time_to_accept(options));
   const Addressee job{parcel.submission.id, summary_of(client, parcel.submission.id).at("life")};
   EmittedFiles emitted(client, job, out.empty() ? "." : out);
-  const Json summary = keep_linked(client, driver, job, emitted);
+  Json summary;
+  try {
+    summary = keep_linked(client, driver, job, emitted);
+  } catch (const keeper::Refusal&) {
+    keeper::run_logged([&] { client.call("cancel", {{"job", job.id}, {"life", job.life}}); });
+    throw;
+  }
   emitted.keep_up_with(summary, {});
   if (summary.at("state") != "done")
     return fmt::format("job {}: {}", job.id, summary.at("error").get<std::string>());

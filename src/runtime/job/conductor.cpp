@@ -98,7 +98,9 @@ Conductor::Conductor(Worker& context, Host& host, Messenger& messenger, Claims& 
   waves_.on(Inquiry::busy, {.answer = [this] {
               return Answer{{is_idle() ? 0U : 1U, sweeper_.has_gate() ? 1U : 0U}};
             }});
-  waves_.on(Inquiry::libraries, {.answer = [this] { return Answer{.libraries = host_.opened_libraries()}; }});
+  waves_.on(Inquiry::driver, {.answer = [this] {
+              return Answer{.sums = work().sums, .libraries = host_.opened_libraries()};
+            }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
   waves_.on(Inquiry::tables, {.answer = [this] { return Answer{{sweeper_.close_tables() ? 1U : 0U}}; }});
   // First only the domains that hold one of the program's own promises answer, and then all.
@@ -134,10 +136,10 @@ void Conductor::start(std::uint64_t restored_tasks) {
   next_wave_ = {};
 }
 
-void Conductor::compare_libraries(std::function<void()> if_alike) {
-  waves_.ask(Inquiry::libraries, {}, [this, if_alike = std::move(if_alike)](const Answer& all) {
+void Conductor::look_for_driver(std::function<void(std::int64_t)> then) {
+  waves_.ask(Inquiry::driver, {}, [this, then = std::move(then)](const Answer& all) {
     const std::string conflict = all.libraries.conflict();
-    conflict.empty() ? if_alike() : domain_.fail(conflict);
+    conflict.empty() ? then(static_cast<std::int64_t>(all.sums[unfinished])) : domain_.fail(conflict);
   });
 }
 

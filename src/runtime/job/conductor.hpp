@@ -53,8 +53,9 @@ class Conductor {
   void spawn_root();
   void start(std::uint64_t restored_tasks);
 
-  // One at a time. The job fails if any two domains have opened different copies of one.
-  void compare_libraries(std::function<void()> if_alike);
+  // One at a time. The job fails if two domains have opened different copies of a library. Otherwise `then`
+  // gets the count of all unfinished tasks.
+  void look_for_driver(std::function<void(std::int64_t)> then);
 
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }

@@ -47,8 +47,8 @@ enum class Inquiry : std::uint8_t {
   begin,
   // The machines' speeds and delays: job/machine_survey.hpp.
   machines,
-  // Before a value goes to the driver: node/driver_desk.hpp.
-  libraries,
+  // Whether values may go to the driver, and more calls come: node/driver_desk.hpp.
+  driver,
   count,
 };
 

@@ -16,8 +16,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t longest_batch = 64;
-// A driver is held back once it is this many calls ahead of the workers.
+// A driver is held back once it is this many calls ahead of the workers, by whichever allows more.
 constexpr std::int64_t most_calls_ahead = 4096;
+constexpr std::int64_t calls_ahead_of_each_worker = 8;
 // After any news the desk stays awake for this long. Then it looks for a value ever less often.
 constexpr Duration spin_time = 100us;
 constexpr int wait_in_naps = 8;
@@ -153,10 +154,13 @@ void DriverDesk::serve(Line& line) {
 
 // Its calls wait only for earlier ones, unless they wait for messages.
 bool DriverDesk::is_ahead_of_workers() {
-  if (recent_calls_ < most_calls_ahead / 4) return false;
-  if (domain_.total(&WorkerState::unfinished) < most_calls_ahead / 2 || domain_.driver.is_idle.load())
-    recent_calls_ = 0;
-  return recent_calls_ >= most_calls_ahead;
+  const std::int64_t workers = std::int64_t{domain_.attempt.topology.domains()} * domain_.scheduler.workers();
+  const std::int64_t most = std::max(most_calls_ahead, workers * calls_ahead_of_each_worker);
+  if (asked_ == cleared_.load()) {
+    if (unfinished_.load() < most / 2 || domain_.driver.is_idle.load()) calls_behind_ = calls_at_wave_;
+    if (calls_ - calls_behind_ >= most / 4 && domain_.clock.now() >= wave_at_ + longest_nap) begin_wave();
+  }
+  return calls_ - calls_behind_ >= most;
 }
 
 bool DriverDesk::take_frames(Line& line) {
@@ -190,7 +194,7 @@ void DriverDesk::apply(Line& line, Housekeeper& housekeeper) {
     } else {
       remotes_->apply(arrival);
     }
-    if (frame.type == Frame::Type::call) ++recent_calls_;
+    if (frame.type == Frame::Type::call) ++calls_;
     if (frame.type == Frame::Type::call) domain_.driver.is_idle.store(false, relaxed);
   }
   line.batch.clear();
@@ -203,12 +207,14 @@ Parcel* DriverDesk::allocate(Line& line, const detail::ParcelShape& shape,
   const std::size_t bytes = shape.body_bytes + shape.buffer_bytes;
   const Budget& budget = domain_.budget;
   if (bytes >= Budget::notable_bytes && !budget.is_under_ceiling_with(bytes)) {
-    // Tasks free memory as they end. After the last, only eviction can.
+    // Tasks free memory as they end. After the last, only eviction can, and then it fits or never will.
     if (!line.room || !domain_.scheduler.is_at_rest(budget.blocked_tasks())) {
       line.room.emplace(domain_);
       return nullptr;
     }
-    if (!budget.has_room_for_arrival(bytes) && line.room->ask(bytes + budget.limit() / 8)) return nullptr;
+    if (line.room->ask(bytes + budget.limit() - budget.tight())) return nullptr;
+    line.room.reset();
+    if (!domain_.driver.is_idle.load()) return nullptr;
   }
   line.room.reset();
   Parcel* const parcel = line.context.new_parcel(shape);
@@ -238,10 +244,13 @@ void DriverDesk::bring(Line& line, Get& get) {
   }
 }
 
-void DriverDesk::compare_libraries() {
+void DriverDesk::begin_wave() {
   ++asked_;
+  calls_at_wave_ = calls_;
+  wave_at_ = domain_.clock.now();
   threads_.with_housekeeper([this](Housekeeper& housekeeper) {
-    housekeeper.compare_libraries([this] {
+    housekeeper.look_for_driver([this](std::int64_t unfinished) {
+      unfinished_.store(unfinished);
       cleared_.fetch_add(1);
       eventfd_write(bell_, 1);
     });
@@ -255,13 +264,15 @@ bool DriverDesk::answer_gets(Line& line) {
   for (auto next = line.gets.begin(); next != line.gets.end();) {
     const auto get = next++;
     if (get->value == nullptr) {
-      bring(line, *get);
+      // A final cut may lack what comes during a pause, and nothing should have to be computed again for
+      // that.
+      if (!domain_.scheduler.is_paused()) bring(line, *get);
       if (get->value == nullptr && awaited_since == Instant{}) awaited_since = get->since;
       if (get->value == nullptr) continue;
       if (domain_.driver.insisted.load(relaxed) == get->cell) domain_.driver.insisted.store(nullptr);
       get->clearance = has_keeper() ? asked_ + 1 : 0;
     }
-    if (get->clearance > asked_ && asked_ == cleared_.load()) compare_libraries();
+    if (get->clearance > asked_ && asked_ == cleared_.load()) begin_wave();
     if (get->clearance > cleared_.load()) continue;
     if (const char* const misuse = has_keeper() ? nullptr : domain_.attempt.misuse_of_input())
       domain_.fail(misuse);

@@ -29,7 +29,7 @@ class DriverDesk {
     Cell* cell = nullptr;
     Instant since{};
     Parcel* value = nullptr;      // pinned, once it has come
-    std::uint64_t clearance = 0;  // the comparison that it then waits for
+    std::uint64_t clearance = 0;  // the wave that it then waits for
     std::optional<RoomRequest> room{};
   };
   struct Line;
@@ -45,7 +45,7 @@ class DriverDesk {
   void apply(Line& line, Housekeeper& housekeeper);
   Parcel* allocate(Line& line, const detail::ParcelShape& shape, std::span<const std::uint64_t> sizes);
   void bring(Line& line, Get& get);
-  void compare_libraries();
+  void begin_wave();
   [[nodiscard]] bool is_ahead_of_workers();
   void rest(int socket, short events, Duration longest) const;
 
@@ -55,10 +55,14 @@ class DriverDesk {
   std::optional<Remotes> remotes_;
   int listener_ = -1;
   int bell_ = -1;
-  int drivers_exit_ = -1;          // without a keeper, since its children may have its end of the line
-  std::int64_t recent_calls_ = 0;  // since few tasks were unfinished
-  std::uint64_t asked_ = 0;        // this and the next count comparisons of libraries
+  int drivers_exit_ = -1;  // without a keeper, since its children may have its end of the line
+  std::int64_t calls_ = 0;
+  std::int64_t calls_at_wave_ = 0;
+  std::int64_t calls_behind_ = 0;  // before the last wave that found few tasks unfinished
+  Instant wave_at_;
+  std::uint64_t asked_ = 0;  // this and the next count waves
   std::atomic<std::uint64_t> cleared_{0};
+  std::atomic<std::int64_t> unfinished_{0};  // as the last found
   std::atomic<Epoch> synced_{0};
   std::atomic<bool> stops_{false};
   std::thread thread_;

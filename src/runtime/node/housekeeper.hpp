@@ -60,8 +60,8 @@ class Housekeeper {
   [[nodiscard]] Worker& context() { return context_; }
   [[nodiscard]] bool has_started() const { return conductor_.has_started(); }
   void spawn_root() { conductor_.spawn_root(); }
-  void compare_libraries(std::function<void()> if_alike) {
-    conductor_.compare_libraries(std::move(if_alike));
+  void look_for_driver(std::function<void(std::int64_t)> then) {
+    conductor_.look_for_driver(std::move(then));
   }
   void hurry_checkpoint() { checkpointer_.hurry(); }
 

@@ -48,6 +48,10 @@ future<Word> fib(int n) {
 future<Word> pass_on(future<Word> unread) { return unread; }
 Word refuse(int code) { throw std::runtime_error("refused " + std::to_string(code)); }
 int read_global() { return changed_by_main; }
+Word dawdle(const Tile& tile, int microseconds) {
+  std::this_thread::sleep_for(std::chrono::microseconds(microseconds));
+  return tile.size();
+}
 Word crash() { std::abort(); }
 Word read_input() { return std::getchar(); }
 Word read_clock() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
@@ -67,7 +71,7 @@ buffer<double> twice(buffer<double> from) {
 void hold_for_ever(troth::promise<Word> /*own*/, Word /*its_value*/) {}
 future<Word> deadlock() {
   troth::promise<Word> stuck({.label = "stuck"});
-  const future<Word> value = stuck.get_future();
+  future<Word> value = stuck.get_future();
   troth::spawn<hold_for_ever>(std::move(stuck), value);
   return value;
 }
@@ -192,6 +196,11 @@ std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& na
       tiles.push_back(cluster.call<step>({.place = troth::on_machine(i)}, build(i, zeros.size()), zeros, 0));
     for (Word i = 0; i < number; ++i)
       expect(tiles[i].get() == step(build(i, zeros.size()), zeros, 0), "a hoard");
+  }
+  if (verb == "backlog") {  // so many calls with `name` words each, which the second machine is slow to run
+    const Tile tile(std::stoul(name));
+    constexpr troth::hints far{.place = troth::on_machine(1), .pinned = true};
+    for (Word i = 0; i < number; ++i) cluster.call<dawdle>(far, tile, static_cast<int>(tile.size() / 20));
   }
   if (verb == "fib") named[name] = cluster.call<fib>(static_cast<int>(number));
   if (verb == "clock") named[name] = cluster.call<read_clock>();

@@ -158,6 +158,13 @@ class ClusterUseTest(DriverTest):
         self.end()
         self.assertGreater(self.wait(job)["evicted_bytes"], 0)
 
+    def test_calls_for_a_slow_machine_hold_their_driver_back(self) -> None:
+        self.up(2, "--memory", "64M")
+        job = self.connect()
+        self.order("backlog 400 25000", "backlog 200000 100")  # each is more than the budget
+        self.end()
+        self.assertEqual(self.wait(job)["attempts"], 1)
+
     def test_a_job_that_ends_gives_its_driver_the_reason(self) -> None:
         self.up(2)
         job = self.connect()

@@ -34,7 +34,7 @@ from_prefix() {
 
 # drive_examples WAY PREFIX: programs with a driver must print the same on this host and on a cluster.
 drive_examples() (
-  cd "$scratch/$1"
+  cd "$scratch/$1" || exit
   cmake --build . --target time_loop mpi_driver
   local cluster=("$2/bin/troth" drive --machines 4 --nodes 1 --workers 1 --)
   local mpi=(mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl "self,vader" --mca oob_tcp_if_include lo -n 3)
