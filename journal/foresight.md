@@ -39,3 +39,17 @@ The last row shows that no better guess is to be had. Late fetches are now 15% o
 - **On `ethernet` nothing gained:** the H-LU took 0.444 and 0.443 s on 8 × 64, and `traffic` 0.531 and 0.526, for a sixth more packets. So it is off where round trips are short.
 - **Following only futures that nobody had asked for** left every other link of a stream unseen, and `traffic` at 2.31 s.
 - **A machine cannot tell by itself whether work may be dropped.** Its guess would hold the last handle on a trial that another machine had spawned. So every handle from a machine that has seen droppable work says so.
+
+## Beside dealt graphs
+
+At 4cce6fd7, with and without it, in seconds. The second half of the programs were only timed, and two of those vary so much by seed that three are given.
+
+| Program, and its `--work` | Off | On | Program | Off | On |
+|---|---|---|---|---|---|
+| H-LU, 32,768 | 2.97 | 2.67 | `rivers` 30 | 2.46 | 2.14 |
+| `traffic` 20 | 2.50 | 1.60 | `joins` 100 | 3.06 | 2.92 |
+| `catalogue` 1 | 0.46 | 0.41 | `radiation` 100 | 4.24, 4.30, 4.30 | **4.76**, 3.86, 3.72 |
+| `endgames` 100 | 2.22 | 2.14 | `treaps` 0.5 | 0.51, 0.47, 0.52 | **0.55**, 0.46, 0.49 |
+| `alignment`, `fronts`, `clustering` | | The same | `cholesky`, `particles` | | The same |
+
+**Not built: senders that ask for their receivers.** The study's replayer values it at 5% of the H-LU. A stream of values that are too large to be carried still moves one link for each round trip, and only that would cure it.

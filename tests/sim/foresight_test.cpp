@@ -25,7 +25,7 @@ struct Pair {
 
 // Each link waits for a step of work, and only then spawns the reader of a value from the other machine.
 future<Word> link(Word total, const Pair& pair, std::vector<future<Pair>> rest) {
-  const future<Word> more = spawn<add>(pinned_to(0), total, pair.read);
+  future<Word> more = spawn<add>(pinned_to(0), total, pair.read);
   if (rest.empty()) return more;
   const future<Pair> next = rest.back();
   rest.pop_back();

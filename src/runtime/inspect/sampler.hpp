@@ -1,6 +1,7 @@
 // Takes a domain's Moments. It keeps a few hundred, evenly spaced, so it looks less often as a job goes on.
 #pragma once
 
+#include <bit>
 #include <mutex>
 
 #include "launch/spending.hpp"
@@ -10,7 +11,9 @@ namespace troth::runtime {
 
 class Sampler {
  public:
-  explicit Sampler(const Domain& domain) : domain_(domain), peek_(domain) {}
+  // Hundreds of domains may share a host, and would spend its cores on waking for this.
+  explicit Sampler(const Domain& domain)
+      : domain_(domain), peek_(domain), stride_(std::bit_ceil(domain.attempt.topology.domains() / 24)) {}
 
   // Takes one if it is due, and returns the time until the next is. For one thread.
   Duration tend();
@@ -22,7 +25,7 @@ class Sampler {
 
   const Domain& domain_;
   const Peek peek_;
-  std::int64_t stride_ = 1;  // a power of two, so that domains share the ticks of the one with the longest
+  std::int64_t stride_;  // a power of two, so that domains share the ticks of the one with the longest
   std::int64_t next_tick_ = 0;
   mutable std::mutex mutex_;
   launch::Moments moments_;

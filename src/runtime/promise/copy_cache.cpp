@@ -228,14 +228,18 @@ void CopyCache::evict(LockedLink link) {
   if (husk != nullptr) husk->destroy(context_);
 }
 
-void CopyCache::tend(Instant now, bool is_idle) {
+Instant CopyCache::tend(Instant now, bool is_idle) {
   const Budget& budget = domain_.budget;
   const bool at_once = links_.hurried.load() || budget.is_short();
+  Instant next_due = Instant::max();
   for (std::size_t stay = 0; stay < stays.size(); ++stay) {
     LinkList& list = links_.lingering.at(stay);
     const Duration time = is_idle ? stays.at(stay).if_idle : stays.at(stay).time;
-    const auto due = [&] {
-      return !list.empty() && (at_once || list.front().lingers_since + time <= now) ? &list.front() : nullptr;
+    const auto due = [&]() -> LinkDetails* {
+      if (list.empty()) return nullptr;
+      if (at_once || list.front().lingers_since + time <= now) return &list.front();
+      next_due = std::min(next_due, list.front().lingers_since + time);
+      return nullptr;
     };
     while (links_.lingering_count.load() != 0) {
       LockedLink link = take(due);
@@ -248,6 +252,7 @@ void CopyCache::tend(Instant now, bool is_idle) {
   while (is_overfull() && uncache_oldest()) {
   }
   make_room(0);
+  return next_due;
 }
 
 bool CopyCache::has_room_for(std::size_t bytes) {

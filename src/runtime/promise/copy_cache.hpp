@@ -25,8 +25,9 @@ class CopyCache {
   bool has_room_for(std::size_t bytes);
   void make_room(std::size_t bytes);
 
-  // Returns weight that has lingered long enough, and evicts what the budget has no room for.
-  void tend(Instant now, bool is_idle);
+  // Passes on weight that has lingered long enough, and evicts what the budget has no room for. Returns when
+  // more is due.
+  Instant tend(Instant now, bool is_idle);
   // From now on weight goes home at once.
   void hurry() { links_.hurried.store(true); }
 

@@ -247,7 +247,7 @@ void Exchange::tend(Dataflow& flow, Instant now) {
   relays_.tend(flow, now);
   const std::int64_t work = domain_.total(&WorkerState::work_nanoseconds);
   if (std::exchange(work_, work) != work) worked_at_ = now;
-  CopyCache(flow).tend(
+  lingers_until_ = CopyCache(flow).tend(
       now, now >= worked_at_ + long_idleness && domain_.scheduler.is_at_rest(domain_.budget.blocked_tasks()));
   const Links& links = domain_.links;
   if (links.owing.load() != 0 && (links.hurried.load() || now >= next_releases_)) {
@@ -264,7 +264,10 @@ bool Exchange::idle() const {
 // One wakeup serves all that have become due since the last.
 Instant Exchange::next_deadline() const {
   if (idle()) return domain_.uplink.deferred() != 0 ? tended_at_ + deferred_interval : Instant::max();
-  return domain_.links.hurried.load() ? tended_at_ : tended_at_ + CopyCache::linger_time;
+  if (domain_.links.hurried.load()) return tended_at_;
+  const Instant soon = tended_at_ + CopyCache::linger_time;
+  if (!relays_.idle() || domain_.links.owing.load() != 0 || lingers_until_ == Instant::max()) return soon;
+  return std::clamp<Instant>(lingers_until_, soon, tended_at_ + deferred_interval);
 }
 
 }  // namespace troth::runtime

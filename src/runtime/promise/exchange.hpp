@@ -34,6 +34,7 @@ class Exchange {
   std::atomic<std::uint64_t> relays_opened_{0};
   std::int64_t work_ = 0;  // of all tasks, when it was last tended
   Instant worked_at_;
+  Instant lingers_until_ = Instant::max();  // the first proxy that lingered then
   Instant tended_at_;
   Instant next_releases_;
 };

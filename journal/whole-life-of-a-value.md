@@ -1,0 +1,58 @@
+# What a value costs over its whole life
+
+## The problem
+
+The bounds on [hot values](hot-values.md) held for one burst of readers. On 32 real machines a home sent 35 copies and served 575 operations, where the manual said 16 and 128.
+A value of 64 KiB that held one future was sent 284 to 420 times to 40,000 readers on 24 stand-ins. One program moved 74 GB for 0.7 GB of live data. There were four causes:
+
+1. A copy that held a future was never cached, since it would have kept that promise alive.
+2. The cache forgot a copy however often it had come.
+3. Each time that a machine's readers went, it released again, straight to the home.
+4. Urgent readers had 16 direct places, and the tree's 8 came on top.
+
+## Caching a value that holds futures
+
+| Option | Why not |
+|---|---|
+| Keep it for a time | Any time is too short for some program, and all of it delays the freeing of whole trees |
+| Keep it until the home says that it is freed | A new message down the tree. The copy also pins every copy beneath it, which the cache cannot count. |
+| Keep the bulk, and fetch the head again | The operations stay unbounded, and a tiny value gains nothing |
+| Let the inner proxies hold the outer one, with no weight | Releases to two homes can pass each other, which gives a false zero |
+| **Keep an image with no weights, and borrow a seed when it is read again** | Chosen. It costs no message but the release that was due anyway. |
+
+The catch was a relay, which had no weight of its own, so nothing made the home wait for its seed. Now each child leaves its own seed in the relay's window as weight. `models/husk.pml` finds the early free without that.
+Husks for all tiny values changed nothing in the simulator (1.43 s against 1.41 for the H-LU), and would cost each link of a list an allocation. So a value under 4 KiB gets one only when it is hot.
+
+## The cache
+
+Each copy that was fetched again already added twice its size to the cache. So such copies now go last, and stay while half of the budget is free. That needs no more memory until they alone exceed the old limit.
+48 tables of 1 MiB, each read eight times in turn with a budget of 160 MiB, now cross twice at most. Once would need a large cache from the start, and the main job's copies are mostly dead.
+
+## Releases
+
+No count of releases can be both constant and prompt: whoever hears of the end must hear of each return. Sending weight back to each handle's sender, or having the home ask for it by a wave, were thought through and not built.
+The first keeps every sender waiting for its receivers. The second reaches every machine for a value that has two readers. So a proxy lingers longer each time, up to 4 s, and its later releases go by the tree.
+
+**Wrong guesses.** Lingering for 4 s seemed harmless. But groups, drivers and stalls for memory all wait for a quiet job, and one seed took 46 simulated seconds for 4.7. An idle domain now lingers no longer than before.
+The first cure asked whether all workers slept, which is false whenever one of them does the housekeeping. Going by the tree from the third release, and not the fourth, raised the hinted job's peak from 168 to 175 MB.
+
+## Who is served directly
+
+A child of the home used to take a direct place, or be turned away only to come straight back. Now it does neither, and the rule for urgent readers is gone.
+Simulated on 32 `virtual` machines, with 32,768 unknowns:
+
+| | Copies at most | Hinted, s | Relayed | No hints, s | Relayed |
+|---|---|---|---|---|---|
+| Before | 24 | 1.44 | 3,344 | 2.78 | 44,281 |
+| No rule for urgent readers | 16 | 1.41 | 4,281 | 2.80 | 46,034 |
+| **And children are never turned away** | 16 | 1.41 | 538 | 2.65 | 21,687 |
+| And 4 children with 12 others; 2 with 14 | 16 | 1.40; 1.42 | 216; 206 | 2.67; 2.66 | 7,193; 5,175 |
+| 8 children with 16 others | 24 | 1.39 | 32 | 2.56 | 135 |
+
+At 131,072 unknowns the hinted job took 5.55 s before and 5.58 after, and its peak was 167 and 168 MB. The case of 40,000 readers now sends 16 copies, and its home serves 78 and 83 operations.
+
+Sending wide handles to the tree first, as in a large cluster, gained 4% for the H-LU without hints and for `clustering`, and 20% for one seed of `endgames`. It cost `fronts` 6% and the hinted job 5% more memory, so it was left out.
+
+## Still open
+
+A relay with no room sends its children to its parent, and an evicted copy is sent again. So under a tight budget there is no bound.
