@@ -2,10 +2,12 @@
 //
 // A thread that waits does the reading and writing itself. One at a time sleeps in poll(), and the others on
 // a condition. The driver's own thread sends what a call has left over, and looks in a few times a second.
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <thread>
 
 #include "base/clock.hpp"

@@ -4,6 +4,8 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <utility>
+
 #include "runtime/domain/names.hpp"
 
 namespace troth::runtime {

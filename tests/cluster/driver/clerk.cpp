@@ -200,7 +200,8 @@ std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& na
   if (verb == "backlog") {  // so many calls with `name` words each, which the second machine is slow to run
     const Tile tile(std::stoul(name));
     constexpr troth::hints far{.place = troth::on_machine(1), .pinned = true};
-    for (Word i = 0; i < number; ++i) cluster.call<dawdle>(far, tile, static_cast<int>(tile.size() / 20));
+    for (Word i = 0; i < number; ++i)
+      cluster.call<dawdle>(far, tile, static_cast<int>(200 + tile.size() / 20));
   }
   if (verb == "fib") named[name] = cluster.call<fib>(static_cast<int>(number));
   if (verb == "clock") named[name] = cluster.call<read_clock>();
