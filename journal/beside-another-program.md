@@ -13,6 +13,6 @@ A spinner yielded every 30 µs. Each yield could hand the loop a time slice of 3
 | **Sleep at once while `getrusage` shows that the thread was preempted, never slept, and had under two thirds of 16 ms.** | 0.39 to 0.51 s in five runs, against 0.40 to 0.54 for workers that always sleep |
 
 The first version slept for 250 ms each time. `perf record -e sched:sched_switch` then showed workers sleeping at every step of a stencil, long after its start.
-Their rival had been the node's own thread that prepares fresh pages, for 60 ms. So the rest begins at 32 ms, and grows fourfold to 500 ms for as long as the rival is still there.
+Their rival had been the node's own thread that prepares fresh pages, for 60 ms. So the rest begins at 16 ms, and doubles up to 500 ms for as long as the rival is still there.
 
 A task that sleeps makes its period count for nothing, so a program that waits for files goes on spinning.

@@ -64,3 +64,10 @@ A heap that can hardly grow now breaks up its stashes first, and a test covers t
   With the bitmaps on pages of their own it is under 256 KiB.
 - Dissolving stashes sooner (at 1/256 of the heap, not 1/32) was expected to undo their fragmentation. It gave back a
   third of it: 1.56 to 1.50, and 1.72 to 1.66.
+
+## What an earlier stage has freed
+
+A job held 300 MiB of values, gave them to a last task, and ten seconds later took 300 MiB from `malloc`. Its node reached 618 MiB. We blamed the heap, which gave pages back only near its budget, and mending that changed nothing:
+the values were still alive. `spawn<f>(std::move(futures))` copied the vector's handles, where a single moved future is given up. It now empties the vector, after all arguments are written, so `spawn<f>(std::move(v), v[0])` still works.
+
+With both changes the node peaks at 348 MiB. Pages wait 4 s, since those that come back are small ones and cost a fault each, and stages often follow one another. They go 64 MiB at a time, in a twentieth of the housekeeper's time.

@@ -55,6 +55,10 @@ These are medians in ms, from three runs in turn on four cores of a busy host.
 
 That is about 2.5 ns of a core for each term. A term that covers a block of indices pays it once for the block.
 
+A long reduction of scalars now pays it once for 8 to 16 terms. Each such subtree is one function with its terms inlined, and no task divides one, so the range alone says which copy computes an index.
+10^8 squares took 27.6, 26.5, 24.4 ms against 75.1, 78.0, 76.8, with the same bits, and plain threads 29 to 47.
+It begins at 65,536 terms, where the usual grain passes 16. From 8,192 it would halve the time of 10^4 squares, but leave 8,192 heavy terms only 512 tasks.
+
 ## What is still slow
 
 - **The histogram** clears and adds 1 KiB for each term, where the plain loop adds to one bin. No order of evaluation removes that. A term that counts a block of indices does.
