@@ -12,10 +12,19 @@ Each has a case in `tests/sim/stencil_test.cpp`, whose simulated times these are
 |---|---|---|---|
 | **Stale patience.** A domain with a ready task for each worker let chains wait 50 µs for company. A poll that had just made the next task ready counted as that. The worker did flush before its next task, but the lane kept the value, and nobody passed by until that task ended. | Only a slow network has patience. | 622 µs a step of 500 | 504 |
 | An idle worker of a node with no sockets counted as watching them. Its posts waited too, if the first node had polled lately. | Only the first node's searchers count. The others ring the progress thread before a task. | 659 | 502 |
-| The last polling worker left for a long task, and the others slept. The progress thread noticed at its next tick, of 1 ms. | It is rung before a task of 100 µs. | | Under 100 µs to start |
+| The last polling worker left for a long task, and the others slept. The progress thread noticed at its next tick, of 1 ms. | It is rung before a task of 100 µs. | 404 µs to start | Under 100 |
 | A set or a spawn in the middle of a long task left at its end. | The task sends it, with a sixteenth of its time at most. | 832 µs for two to start | Under 100 |
 
 The first is nearly all of the stencil's gain. On four stand-ins it alone took the METG from 244, 244, 246 to 59, 64, 94 µs, and the step of 500 µs from 779 to 587.
+
+A second host was noisier, for MPI too. In three turns:
+
+| 4 × 1 over TCP | ddf6ddce | 11f3bfab | Open MPI, unencrypted |
+|---|---|---|---|
+| `task-bench-metg --placed`, µs: median and range | 221; 185 to 406 | 116; 84 to 228 | 91; 51 to 112 |
+| `metg`, µs of kernel | 78 to 114 | 45 to 65 | 29 to 34 |
+
+Each size is one run of under 0.1 s, so a single stall of 10 ms moves the figure by a tenth or more. The aim of 60 µs is **missed** there, by MPI as well.
 
 Tasks under 8 µs still hold their chains for up to 250 µs. A packet costs as much as one of them, so sending each value by itself would about triple the CPU of `wait-remote`.
 
@@ -32,7 +41,8 @@ The H-LU at 65,536 unknowns, seed 7741, on 8 × 4 stand-ins, three turns:
 | Or with patience of half the work in hand, up to 2 ms, and two polls in that time | 5.89, 5.88, 5.89 | 175, 174, 176 | 268 to 273 |
 | Or with only its fewer polls | 6.01, 6.12, 6.02 | 180, 180, 181 | 538 to 539 |
 
-The third row's packets were wasted, since another worker would have passed within microseconds. So a task now sends only if it takes 25 µs for each worker of its node.
+Where another worker will pass within microseconds, the third row's packets are wasted. So a task now sends only if it takes 25 µs for each worker of its node. That saved few here:
+11f3bfab, which has other changes too, sent 572 to 587 thousand against 399 to 404 for ddf6ddce. It took 6.09, 5.91, 5.95 s against 6.25, 6.16, 5.75, and 184, 179, 181 s of CPU against 181, 179, 175.
 
 The fifth row gains 3%, and is in `experiments/fewer-turns.patch`. It was not taken, since it asks only whether the *sender* has work: an idle reader would wait up to 2 ms. `wait-remote` on 8 × 2 took 4.4 to 4.7 µs with it, and 3.9 to 4.6 without.
 The sound form is for a reader to grant patience, while it has more urgent work in hand. That was not built.

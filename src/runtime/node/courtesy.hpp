@@ -31,7 +31,8 @@ class Courtesy {
     }
   };
 
-  // False for a while after the thread wanted its core throughout a period, and had under two thirds of it.
+  // False for a while after the thread wanted its core throughout a few periods, and had under two thirds of
+  // it.
   bool may_spin(Instant now, Usage (&usage)() = Usage::of_thread) {
     if (now < spins_again_) return false;
     if (now < sampled_at_ + period) return true;
@@ -40,19 +41,21 @@ class Courtesy {
     if (used_.sleeps != before.sleeps) return true;
     const bool had_rival =
         used_.preemptions > before.preemptions + 1 && 3 * (used_.ran - before.ran) < 2 * elapsed;
-    rest_ = had_rival ? std::clamp(2 * rest_, period, longest_rest) : Duration{};
-    spins_again_ = now + rest_;
-    return !had_rival;
+    rivalry_ = had_rival ? std::clamp(2 * rivalry_, period, longest_rest) : Duration{};
+    if (rivalry_ >= shortest_rest) spins_again_ = now + rivalry_;
+    return now >= spins_again_;
   }
 
  private:
   static constexpr Duration period = std::chrono::milliseconds(16);
+  // It takes four periods to reach, which outlasts the threads that prepare a job's memory.
+  static constexpr Duration shortest_rest = 8 * period;
   static constexpr Duration longest_rest = std::chrono::milliseconds(500);
 
   Instant spins_again_;
   Instant sampled_at_;
   Usage used_;
-  Duration rest_{};  // the last
+  Duration rivalry_{};  // doubles with each such period in a row
 };
 
 }  // namespace troth::runtime

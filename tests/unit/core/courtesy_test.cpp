@@ -42,11 +42,11 @@ TEST(Courtesy, ItHardlySpinsBesideARivalAndGoesBackWhenThatEnds) {
   EXPECT_EQ(spinner.live(1s, 100), 1000);
 }
 
-TEST(Courtesy, ABriefRivalCostsABriefRest) {
+TEST(Courtesy, ABriefRivalCostsNoRest) {
   Spinner spinner;
   spinner.live(1s, 100);
-  spinner.live(40ms, 5);
-  EXPECT_GT(spinner.live(1s, 100), 950);
+  spinner.live(30ms, 5);
+  EXPECT_EQ(spinner.live(1s, 100), 1000);
 }
 
 }  // namespace
