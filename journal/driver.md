@@ -80,6 +80,7 @@ A model that had not written it tried the first version.
 | A forked child kept the node alive, and with SIGCHLD ignored a crash counted as success | The node watches the driver's process, and says itself that it is done |
 | Calls that were placed on another machine piled up there until its memory was full, since the desk counted only its own domain's tasks | The wave that compares libraries also counts them all |
 | In 2 of 30 holds, a get returned a value that the final cut lacked, so a task that reads the clock ran again | No value is taken during a pause |
+| A call from another thread during `finish()` went behind the closing frame, and never ran | It is refused |
 
 It also made 58,000 gets and 700 emits through 58 faults of 17 kinds, and all were right.
 

@@ -74,8 +74,14 @@ class Driver final : public Outside {
   const int exceptions = std::uncaught_exceptions();
 
  private:
-  // Starts the job, if it has none. Throws if it has ended.
-  void enter();
+  struct Leave {
+    void operator()(Driver* driver) const { --driver->users_; }
+  };
+
+  // Starts the job, if it has none. Throws if it has ended, or is ending. Otherwise close() waits for as long
+  // as the result lasts.
+  [[nodiscard]] std::unique_ptr<Driver, Leave> enter();
+  void start();
   [[noreturn]] void throw_ending();
   void turn(bool listens);
   void sleep(Lock& lock);
@@ -89,6 +95,8 @@ class Driver final : public Outside {
   std::optional<Dialogue> dialogue_;
   std::optional<std::string> ending_;  // "" if the job is done
   bool has_thrown_ = false;            // that
+  bool is_closing_ = false;
+  int users_ = 0;  // threads in a call or a get
   std::uint64_t last_id_ = 0;
   Instant used_at_;
   int bell_ = -1;  // for the one in poll()
@@ -98,10 +106,16 @@ class Driver final : public Outside {
   std::thread thread_;
 };
 
-void Driver::enter() {
+std::unique_ptr<Driver, Driver::Leave> Driver::enter() {
   if (ending_) throw_ending();
+  if (is_closing_) throw error("the driver is ending its job");
   used_at_ = time_now();
-  if (dialogue_) return;
+  if (!dialogue_) start();
+  ++users_;
+  return std::unique_ptr<Driver, Leave>(this);
+}
+
+void Driver::start() {
   companion_.emplace(command_);
   dialogue_.emplace(companion_->is_on_cluster());
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
@@ -201,7 +215,7 @@ Cell* Driver::call(std::uint32_t kind, detail::OwnedParcel arguments, const hint
   inputs.reserve(arguments->handle_count);
   auto cell = std::make_unique<RemoteCell>();
   Lock lock(mutex_);
-  enter();
+  const auto use = enter();
   wait(lock, [&] { return dialogue_->has_room(arguments->total_bytes); });
   cell->called = {++last_id_, kind, site};
   cell->address = {.slot = static_cast<std::uint32_t>(last_id_),
@@ -229,7 +243,7 @@ void Driver::release(Cell& cell) {
 
 detail::OwnedParcel Driver::fetch(Cell& cell, detail::Fingerprinter fingerprinter) {
   Lock lock(mutex_);
-  enter();
+  const auto use = enter();
   wait(lock, [this] { return dialogue_->has_room(0); });
   const std::uint64_t ticket = dialogue_->ask(static_cast<RemoteCell&>(cell).called, fingerprinter);
   detail::OwnedParcel value;
@@ -250,7 +264,10 @@ void Driver::finish() {
 std::string Driver::close(bool cancels) {
   Lock lock(mutex_);
   if (dialogue_ && !ending_ && !cancels) {
-    dialogue_->log({.type = Frame::Type::close});
+    if (!std::exchange(is_closing_, true)) {
+      wait(lock, [this] { return users_ == 0 || ending_.has_value(); });
+      dialogue_->log({.type = Frame::Type::close});
+    }
     wait(lock, [this] { return ending_.has_value(); });
     if (ending_->empty()) ending_ = dialogue_->loss();
   }

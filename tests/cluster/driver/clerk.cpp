@@ -171,6 +171,22 @@ Word run_loop(troth::driver& cluster, Word seed, const std::string& stop) {
   }
 }
 
+// The task that awaits `folder` keeps finish() from returning.
+void race_with_finish(troth::driver& cluster, const std::string& folder) {
+  const remote<Word> slow = cluster.call<await_folder>(folder);
+  const std::jthread finisher([] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    troth::driver::finish();
+  });
+  const std::jthread caller([&] {
+    expect_error("is ending", [&] {
+      for (;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) cluster.call<add>(1, 1);
+    });
+    std::filesystem::create_directory(folder);
+  });
+  expect(slow.get() == 1, "a get that finish() had overtaken");
+}
+
 std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& named,
                  const std::string& line) {
   std::istringstream words(line);
@@ -200,8 +216,7 @@ std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& na
   if (verb == "backlog") {  // so many calls with `name` words each, which the second machine is slow to run
     const Tile tile(std::stoul(name));
     constexpr troth::hints far{.place = troth::on_machine(1), .pinned = true};
-    for (Word i = 0; i < number; ++i)
-      cluster.call<dawdle>(far, tile, static_cast<int>(200 + tile.size() / 20));
+    for (Word i = 0; i < number; ++i) cluster.call<dawdle>(far, tile, static_cast<int>(tile.size() / 20));
   }
   if (verb == "fib") named[name] = cluster.call<fib>(static_cast<int>(number));
   if (verb == "clock") named[name] = cluster.call<read_clock>();
@@ -216,6 +231,7 @@ std::string obey(troth::driver& cluster, std::map<std::string, remote<Word>>& na
   if (verb == "crash") named[name] = cluster.call<crash>();
   if (verb == "input") named[name] = cluster.call<read_input>();
   if (verb == "fork" && fork() == 0) _exit(pause());
+  if (verb == "race") race_with_finish(cluster, name);
   if (verb == "finish") troth::driver::finish();
   if (verb == "exit") std::exit(0);  // NOLINT(concurrency-mt-unsafe)
   if (verb == "drop") named.erase(name);

@@ -104,6 +104,11 @@ class HostTest(DriverTest):
         self.assertIn("error: the process that runs the tasks died of SIGABRT", self.ask("finish"))
         self.end()
 
+    def test_finish_refuses_later_calls_and_waits_for_an_earlier_get(self) -> None:
+        self.begin()
+        self.order(f"race {self.release_file}")
+        self.assertEqual(self.end(), "")
+
     def test_a_task_that_reads_the_drivers_input_gives_no_value(self) -> None:
         self.begin()
         self.order("input stolen")
@@ -161,7 +166,14 @@ class ClusterUseTest(DriverTest):
     def test_calls_for_a_slow_machine_hold_their_driver_back(self) -> None:
         self.up(2, "--memory", "64M")
         job = self.connect()
-        self.order("backlog 400 25000", "backlog 200000 100")  # each is more than the budget
+        self.order(f"await {self.release_file} 1")
+        self.say("backlog 1 12000")
+        eventually("calls pile up", lambda: self.job(job)["tasks_ready"] > 2000)
+        time.sleep(2)
+        self.assertLess(self.job(job)["tasks_ready"], 6000)
+        self.release()
+        self.assertEqual(self.hear(), "ok")
+        self.order("backlog 200000 100")  # more than the budget
         self.end()
         self.assertEqual(self.wait(job)["attempts"], 1)
 
