@@ -24,6 +24,8 @@ struct Routes {
     std::atomic<std::int64_t> priority;
   };
 
+  Sighting& sighting_at(std::uint32_t slot) { return sightings[slot % sightings.size()]; }
+
   std::array<Record, 1 << 14> records;
   std::array<Sighting, 1 << 16> sightings;  // by the cell's slot
 };

@@ -2,6 +2,9 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "runtime/domain/routes.hpp"
+#include "runtime/promise/foresight.hpp"
+
 namespace troth::runtime {
 namespace {
 
@@ -39,6 +42,7 @@ void prefetch_for_completions(const Domain& domain, std::span<const rma::Complet
   const auto add = [&](const Cell* proxy) {
     if (proxy == nullptr) return;
     prefetch_to_write<2>(proxy);
+    if (foresees(domain)) prefetch(&domain.routes->sighting_at(domain.cells.slot_of(*proxy)));
     proxies.push_back(proxy);
   };
   for (const rma::Completion& completion : completions) {
