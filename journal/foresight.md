@@ -52,4 +52,9 @@ At 4cce6fd7, with and without it, in seconds. The second half of the programs we
 | `endgames` 100 | 2.22 | 2.14 | `treaps` 0.5 | 0.51, 0.47, 0.52 | **0.55**, 0.46, 0.49 |
 | `alignment`, `fronts`, `clustering` | | The same | `cholesky`, `particles` | | The same |
 
+**Its cost** was counted with `perf`, on four stand-ins of a busy host that were made to guess. It took 0.2 µs for each task of `catalogue`, and 1.2 for the H-LU, whose tasks hold tens of futures and follow kernels that empty the caches.
+Prefetching a sighting with its proxy brought that to 0.9 and 1.1, which is 0.3% of the job.
+
+**Carrying more gained nothing.** With values of up to 512 bytes, 8 KiB in all and 64 handles, `catalogue` took 0.36 s for 0.33, and five others did not change.
+
 **Not built: senders that ask for their receivers.** The study's replayer values it at 5% of the H-LU. A stream of values that are too large to be carried still moves one link for each round trip, and only that would cure it.

@@ -10,6 +10,8 @@ A value of 64 KiB that held one future was sent 284 to 420 times to 40,000 reade
 3. Each time that a machine's readers went, it released again, straight to the home.
 4. Urgent readers had 16 direct places, and the tree's 8 came on top.
 
+Commit 4cce6fd7, whose message was lost, holds all that follows.
+
 ## Caching a value that holds futures
 
 | Option | Why not |
@@ -52,6 +54,14 @@ Simulated on 32 `virtual` machines, with 32,768 unknowns:
 At 131,072 unknowns the hinted job took 5.55 s before and 5.58 after, and its peak was 167 and 168 MB. The case of 40,000 readers now sends 16 copies, and its home serves 78 and 83 operations.
 
 Sending wide handles to the tree first, as in a large cluster, gained 4% for the H-LU without hints and for `clustering`, and 20% for one seed of `endgames`. It cost `fronts` 6% and the hinted job 5% more memory, so it was left out.
+
+With 1,000 values that hold futures, each read in six rounds on 20 stand-ins, nothing leaked and the answer was right, also with two nodes killed. A home sent at most 24 copies and served 102 operations.
+
+## Idle nodes on a crowded host
+
+A profile of the broadcast to 188 nodes on 4 cores showed over half of the cores in use while every node was idle. Half of that was the sampler, which had begun to wake each node every 4 ms, and the rest was timers.
+The sampler now starts with a stride that grows with the domains, and a lingering proxy wakes its domain only when it is due.
+On a busy host the broadcast then took 82, 62, 113 and 58 ms, against 82, 54, 81 and 87 for ddf6ddce, which had no sampler, and about 20 for the plain one. So the aim of twice is still **missed**.
 
 ## Still open
 
