@@ -366,7 +366,9 @@ Program program() {
 
 TEST(Balance, CoroutinesThatAwaitAtOnceLeaveUnlessTheirStepsAreBrief) {
   const Program slow = conversing::program<256, 50, 400'000>();
-  EXPECT_LT(seconds_of(far_apart(8), slow), seconds_of(far_apart(1), slow) / 3);
+  const Probes dealt = run_seeds(1, far_apart(8), slow);
+  EXPECT_LT(static_cast<double>(dealt[Probe::simulated_us]) / 1e6, seconds_of(far_apart(1), slow) / 3);
+  EXPECT_LT(dealt[Probe::stolen_tasks], 64U);
   const Program brief = conversing::program<256, 200, 1000>();
   // Any that left would send a packet at each step.
   EXPECT_LT(run_seeds(1, far_apart(8), brief)[Probe::packets], 200U);

@@ -208,6 +208,7 @@ void Dealer::await_timing(std::uint32_t number, bool is_patient) const {
     const bool waits_long = kind.nanoseconds.load(relaxed) == 0 && (is_patient || scheduler.workers() == 1) &&
                             scheduler.idle_workers() == 0;
     if (domain_.clock.now() >= began + (waits_long ? Rules::most_patience : 1) * patience) return;
+    thread_.dealt_due.store(began);  // so the other workers start every coroutine
     domain_.clock.sleep(patience / Rules::most_patience);
   }
 }

@@ -18,7 +18,7 @@ namespace troth::runtime {
 // One worker's.
 class Dealer {
  public:
-  explicit Dealer(Domain& domain) : domain_(domain) {}
+  Dealer(Domain& domain, WorkerState& thread) : domain_(domain), thread_(thread) {}
 
   // Returns nothing if the child is in no chain that has a machine. `work` is that of its family.
   std::optional<DomainIndex> place(Task& child, std::uint64_t work);
@@ -78,6 +78,7 @@ class Dealer {
   void close();
 
   Domain& domain_;
+  WorkerState& thread_;
   std::uint32_t segment_ = 0;
   Loop loop_;
   std::optional<Trail> made_;                          // for the child that has no result yet

@@ -23,7 +23,8 @@ namespace troth::runtime {
 
 class Placer {
  public:
-  explicit Placer(Domain& domain) : domain_(domain), active_(!domain.alone()) {}
+  Placer(Domain& domain, WorkerState& thread)
+      : domain_(domain), active_(!domain.alone()), dealer_(domain, thread) {}
 
   [[nodiscard]] bool gives_ranks() const {
     return active_ && !domain_.peer_loads.has_priorities.load(std::memory_order_relaxed);
@@ -80,7 +81,7 @@ class Placer {
   Domain& domain_;
   const bool active_;
   Segment segment_;
-  Dealer dealer_{domain_};
+  Dealer dealer_;
   Address gathered_at_;                     // the last heavy value that a child was sent to
   std::uint32_t gathered_ = 0;              // and how many in a row
   std::array<Sampling, 1024> samplings_{};  // by a hash of kind and depth
