@@ -41,7 +41,7 @@ Asking for work before a machine is idle was not tried. A queue's length says li
 
 ## On real machines, and two more trials
 
-[Balancing](../docs/balancing.md#without-hints) has the figures. `galaxy` and `islands` were only timed, never tuned on. On stand-in machines the loop of 100 µs tasks went from 4.47 s to 1.76, the loop on
+[Balancing](../docs/balancing.md) has the figures. `galaxy` and `islands` were only timed, never tuned on. On stand-in machines the loop of 100 µs tasks went from 4.47 s to 1.76, the loop on
 32 machines from 6.71 to 1.43, and the photos from 9.32 to 3.49 (medians of three alternating runs against 0.2.0). The photos on one machine went from 2.48 s to 2.98, since that program
 sends each buffer without moving it, which now costs a copy.
 

@@ -123,6 +123,7 @@ struct KindRecord {
   std::array<std::atomic<const void*>, 4> trial_inputs{};  // the first of those, which others may share
   std::atomic<std::uint16_t> owed_logs{0};    // so many more are logged, since one has held up a cut
   std::atomic<std::uint32_t> input_bytes{0};  // of its largest input; this and the rest are the Placer's
+  std::atomic<std::uint32_t> all_bytes{0};    // of its arguments, inputs and output
   std::atomic<bool> spawns{false};
   std::atomic<bool> walks{false};          // it spawns, and an input has held futures
   std::atomic<std::uint32_t> last_row{0};  // from here on, see place/dealer.hpp

@@ -27,6 +27,14 @@ std::span<Waiter> inputs_of(Task& task) {
       task.coroutine != nullptr ? 0 : std::min(task.input_count, PlaceRules::most_compared));
 }
 
+// Whether it is mostly one large input that would have to move, and that takes long beside the task.
+bool is_tied_to_input(const Domain& domain, const KindRecord& kind) {
+  const std::uint64_t bytes = kind.input_bytes.load(relaxed);
+  return bytes >= PlaceRules::heavy_bytes && 4 * bytes > 3 * std::uint64_t{kind.all_bytes.load(relaxed)} &&
+         PlaceRules::work_for_transfer * domain.peer_loads.nanoseconds_to_move(bytes) >
+             kind.nanoseconds.load(relaxed);
+}
+
 std::uint64_t lot_of(const Cell& cell) { return child_name(hash_of(cell.address), 0) >> 16; }
 
 }  // namespace
@@ -140,8 +148,7 @@ std::optional<DomainIndex> Placer::gather(Task& parent, Task& child) {
     };
     return std::ranges::any_of(inputs_of(parent), lies_there) ? domain_.index : home;
   }
-  const std::uint32_t bytes = kind.input_bytes.load(relaxed);
-  if (bytes < PlaceRules::heavy_bytes || cell.address.creator == domain_.space) return std::nullopt;
+  if (!is_tied_to_input(domain_, kind) || cell.address.creator == domain_.space) return std::nullopt;
   gathered_ = std::exchange(gathered_at_, cell.address) == cell.address ? gathered_ + 1 : 1;
   if (gathered_ > PlaceRules::readers_for_copy) return std::nullopt;
   return cell.address.home != cell.address.creator ? home : draw(child.spec, lot_of(cell));
@@ -168,10 +175,9 @@ std::optional<DomainIndex> Placer::scatter(Task& parent, Task& child, std::uint6
   const auto first = std::ranges::find_if(inputs, [&](const Waiter& input) {
     return std::ranges::count(inputs_of(parent), input.cell, &Waiter::cell) == 0;
   });
-  if (first == inputs.end()) {
-    const bool is_tied = kind.input_bytes.load(relaxed) >= PlaceRules::heavy_bytes && !inputs.empty();
-    return is_tied ? domain_.index : draw(child.spec, child.spec.name);
-  }
+  if (first == inputs.end())
+    return !inputs.empty() && is_tied_to_input(domain_, kind) ? domain_.index
+                                                              : draw(child.spec, child.spec.name);
   const std::uint64_t lot = lot_of(*first->cell);
   auto& [drawn, families] = draws_[lot % draws_.size()];
   families = std::exchange(drawn, lot + parent.spec.name) == lot + parent.spec.name ? families + 1 : 1;
@@ -200,13 +206,14 @@ void Placer::sample(Task& task) {
   blend(kind.family_nanoseconds[task.spec.depth],
         spawned + kind.nanoseconds.load(relaxed) + PlaceRules::overhead_nanoseconds);
   if (task.input_count == 0 || task.arguments == nullptr) return;
-  std::uint64_t bytes = 1;
+  std::uint64_t largest = 1;
   for (const Parcel* const input : task.inputs()) {
-    bytes = std::max<std::uint64_t>(bytes, input->total_bytes);
+    largest = std::max<std::uint64_t>(largest, input->total_bytes);
     if (spawned != 0 && input->handle_count != 0 && !kind.walks.load(relaxed))
       kind.walks.store(true, relaxed);
   }
-  blend(kind.input_bytes, bytes);
+  blend(kind.input_bytes, largest);
+  blend(kind.all_bytes, task.input_bytes() + kind.output_bytes.load(relaxed));
 }
 
 }  // namespace troth::runtime
