@@ -107,13 +107,6 @@ struct KindRecord {
     return (spawns.load(relaxed) ? family_nanoseconds[depth] : nanoseconds).load(relaxed);
   }
 
-  // A coroutine's *step* lasts from one await to the next. Only the first few are counted.
-  void note_steps(std::uint32_t count, std::uint64_t took) {
-    if (steps.load(relaxed) > 1000) return;
-    steps_nanoseconds.fetch_add(took, relaxed);
-    steps.fetch_add(count, relaxed);
-  }
-
   std::atomic<std::uint32_t> nanoseconds{0};
   std::atomic<std::uint32_t> output_bytes{0};
   std::atomic<bool> ships_arguments{false};
@@ -129,6 +122,8 @@ struct KindRecord {
   std::atomic<std::uint32_t> last_row{0};  // from here on, see place/dealer.hpp
   std::atomic<std::uint32_t> last_work{0};
   std::atomic<Instant> awaited_since{};
+  // A coroutine's *step* lasts from one await to the next. Only its first runs are counted.
+  std::atomic<std::uint32_t> counted_runs{0};
   std::atomic<std::uint32_t> steps{0};
   std::atomic<std::uint64_t> steps_nanoseconds{0};
   alignas(64) std::array<std::atomic<std::uint32_t>, depths> family_nanoseconds{};

@@ -54,7 +54,8 @@ void Meter::note_inputs(Task& task) {
 void Meter::stop_clock() {
   const std::uint64_t took = elapsed();
   thread_.work_nanoseconds.add(static_cast<std::int64_t>(took));
-  const std::uint64_t unsampled = usual_ - 1 < short_nanoseconds && !tracing_ ? sample_period - 1 : 0;
+  const std::uint64_t unsampled =
+      usual_ - 1 < short_nanoseconds && !tracing_ && !counts_steps_ ? sample_period - 1 : 0;
   profile_.add(kind_number_, Profile::nanoseconds, took + unsampled * usual_);
   profile_.add(kind_number_, Profile::segments, 1 + unsampled);
   profile_.add(kind_number_, Profile::bytes_read, (1 + unsampled) * bytes_read_);
@@ -65,7 +66,11 @@ void Meter::stop_clock() {
     thread_.long_tasks.add(1);
     thread_.long_task_nanoseconds.add(static_cast<std::int64_t>(took));
   }
-  if (awaits_ != 0) kind_->note_steps(std::exchange(awaits_, 0), took);
+  if (const std::uint32_t awaits = std::exchange(awaits_, 0); counts_steps_) {
+    kind_->counted_runs.fetch_add(1, std::memory_order_relaxed);
+    kind_->steps_nanoseconds.fetch_add(awaits != 0 ? took : 0, std::memory_order_relaxed);
+    kind_->steps.fetch_add(awaits, std::memory_order_relaxed);
+  }
   // All workers read the record, so it is written only now and then. One slow sample may be a lost core.
   const bool turned_long = usual_ < short_nanoseconds && took >= short_nanoseconds;
   if (usual_ == 0 || turned_long || ++samples_ % (usual_ < short_nanoseconds ? 32 : 8) == 0) {

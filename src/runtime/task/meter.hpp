@@ -16,10 +16,11 @@ class Meter {
   Meter(Domain& domain, std::uint32_t thread);
 
   // A task is taken up.
-  void begin(const Task& task) {
+  void begin(const Task& task, bool is_coroutine = false) {
     kind_ = &domain_.kinds[task.spec.kind];
     usual_ = kind_->nanoseconds.load(std::memory_order_relaxed);
-    timed_ = usual_ - 1 >= short_nanoseconds || ++untimed_ % sample_period == 0 || tracing_;
+    counts_steps_ = is_coroutine && kind_->counted_runs.load(std::memory_order_relaxed) < most_counted_runs;
+    timed_ = usual_ - 1 >= short_nanoseconds || counts_steps_ || ++untimed_ % sample_period == 0 || tracing_;
     name_ = task.spec.name;
     kind_number_ = static_cast<std::uint16_t>(task.spec.kind);
     thread_.task.store(&task, std::memory_order_relaxed);
@@ -60,6 +61,7 @@ class Meter {
  private:
   static constexpr std::uint32_t short_nanoseconds = 4000;
   static constexpr std::uint32_t sample_period = 61;
+  static constexpr std::uint32_t most_counted_runs = 1000;
 
   [[nodiscard]] std::uint64_t elapsed() const { return (domain_.clock.now() - began_).count(); }
   [[gnu::noinline]] void start_clock(const Task& task);
@@ -77,6 +79,7 @@ class Meter {
   std::uint32_t samples_ = 0;
   std::uint32_t awaits_ = 0;  // that have ended since the clock was started
   bool timed_ = false;
+  bool counts_steps_ = false;
   std::uint16_t kind_number_ = 0;
   std::uint64_t name_ = 0;
   std::uint64_t path_ = 0;
