@@ -6,10 +6,12 @@ A job ended and wrote its files. The catalog was restored from before that, the 
 |---|---|
 | Read the heads of the life's other results, and name their files | Built in 85aa8570, and deleted. A result that was deleted, erased by the restore or on silent machines went unseen, and so did spare names. It needed the repairer's whole account. |
 | After any new timeline, name every file that is not the result's | A power cut begins a timeline too, so a user's own notes in the folder would fail `wait` |
-| Mark each file with an extended attribute | Nothing shows, but NFS 3 has none, and finding the marks means reading the whole folder |
-| List the names in the folder, before any file has one | Chosen. The folder is the one place that no restore of the cluster touches. |
+| List the names in the folder, before any file has one | The folder is the one place that no restore of the cluster touches. But the list stays, and a script that expects just its own files there stops. |
+| The same, only for jobs that had a message or another job's result | Built in 3111ffee. A tester then named a file by the clock, and had two pasts with no error. A flipped bit in the list went unseen too. |
+| Keep the list in an extended attribute of the folder | ext4 has 4 KiB for all of a folder's, which its access lists need too |
+| Mark each file with an extended attribute | Chosen. Nothing shows, and the mark comes and goes with the file. NFS 3 has none, so there the list stays, with a checksum. |
 
-The list's price is a file that stays. Deterministic tasks can end in two ways only if they had a message or another job's result, so other jobs leave none.
+Finding marks costs one call for each entry of the folder. So only a job that has had a second attempt or coordinator looks.
 The list gets its own name by the same leased rename as the files, so a late writer cannot put an older one back.
 
 `wait` speaks of the moment when the job ended. Whatever changes the folder later is not seen, and that includes a later past which a second restore has undone.

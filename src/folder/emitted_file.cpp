@@ -25,8 +25,8 @@ fs::path write_emitted(const fs::path& folder, const std::string& name, const Em
                                                      target.string())
                                        : launch::shared_name_error(name) + ", which is " + target.string());
   }
-  OpenFile(draft->path(), O_RDONLY).sync();
-  staging.announce(result, {&target, 1});
+  staging.seal(draft->path());
+  staging.announce({&target, 1});
   staging.release(draft->path());
   draft->publish(target);
   sync_name(target);

@@ -1,5 +1,7 @@
 #include "folder/result_file.hpp"
 
+#include <sys/xattr.h>
+
 #include <fmt/format.h>
 
 #include <climits>
@@ -97,6 +99,12 @@ Blob repack_result(const fs::path& head, const Sink& sink) {
   return checksum.blob();
 }
 
+void Staging::seal(const fs::path& draft) const {
+  if (takes_marks && ::setxattr(draft.c_str(), mark.c_str(), "", 0, 0) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot mark " + draft.string());
+  OpenFile(draft, O_RDONLY).sync();
+}
+
 void Staging::release(const fs::path& draft) const {
   if (std::error_code no_modes; mode) fs::permissions(draft, *mode, no_modes);
   require_leave();
@@ -192,17 +200,17 @@ Unpacked ResultReader::publish(const Filler& filler) {
   if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
   close_file();
   if (!segments_.empty()) fill_from_segments(filler);
-  for (const Draft& draft : drafts_) OpenFile(draft.path(), O_RDONLY).sync();
+  for (const Draft& draft : drafts_) staging_.seal(draft.path());
   std::set taken(result_.files.begin(), result_.files.end());
   std::map<fs::path, fs::path> last_in_folder;
-  staging_.announce(result_, result_.files);
+  staging_.announce(result_.files);
   for (std::size_t index = 0; index < drafts_.size(); ++index) {
     fs::path& file = result_.files[index];
     if (result_.inputs.contains(file)) {
       if (has_content(file, identify(drafts_[index].path()))) continue;
       const fs::path input = std::exchange(file, launch::spare_name(file, taken));
       result_.spare_names.insert(file);
-      staging_.announce(result_, {&file, 1});
+      staging_.announce({&file, 1});
       result_.spared.push_back(launch::spared_message(input, file));
     }
     staging_.release(drafts_[index].path());

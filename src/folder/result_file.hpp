@@ -68,8 +68,12 @@ struct Staging {
   std::function<void()> require_leave = [] {};  // throws if the user's folder may no longer be changed
   std::optional<fs::perms> mode{};              // or else that of any new file
   // Hears of each name before a file has it, and perhaps again.
-  std::function<void(const Unpacked&, std::span<const fs::path>)> announce = [](const Unpacked&, auto) {};
+  std::function<void(std::span<const fs::path>)> announce = [](auto) {};
+  std::string mark{};  // an extended attribute for each file
+  bool takes_marks = false;
 
+  // Marks and syncs it.
+  void seal(const fs::path& draft) const;
   // The last step before a rename.
   void release(const fs::path& draft) const;
 };

@@ -162,7 +162,7 @@ void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging&
     std::vector<fs::path> targets(files.size());
     std::ranges::transform(files, targets.begin(),
                            [&](const Letter& file) { return folder / plain_name(file.name); });
-    staging.announce(result, targets);
+    staging.announce(targets);
     for (const Letter& file : files) {
       listed[file.name] = file.blob.hash;
       try {
@@ -240,13 +240,13 @@ Json write_out(Machine& machine, const Json& request) {
       if (other != staging.drafts) fs::remove_all(other);
     }
     WrittenNames written(folder, request["life"], staging);
-    staging.announce = std::bind_front(&WrittenNames::announce, &written);
     ResultReader reader(folder, staging);
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
     write_emitted_files(order, folder, staging, result);
-    return {{"written", true}, {"error", list_clashes(written.strangers(result), result.spared)}};
+    const Names strangers = request.at("may_have_ended") ? written.strangers(result) : Names();
+    return {{"written", true}, {"error", list_clashes(strangers, result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());

@@ -1,26 +1,50 @@
 #include "keeper/machine/written_names.hpp"
 
+#include <sys/xattr.h>
+
 #include <sstream>
 
 namespace troth::keeper {
 
-WrittenNames::WrittenNames(const fs::path& folder, const std::string& life, const Staging& staging)
-    : folder_(folder), list_(folder / plain_name(".troth-" + life + ".names")), staging_(staging) {
-  std::istringstream text(read_if_present(list_).value_or(""));
-  for (std::string name; std::getline(text, name, '\0');) listed_.insert(folder / name);
+namespace {
+
+std::string hash_of_list(std::string_view names) {
+  Checksum checksum;
+  checksum.add(names);
+  return checksum.blob().hash;
 }
 
-void WrittenNames::announce(const Unpacked& result, std::span<const fs::path> files) {
+bool has_mark(const fs::path& file, const std::string& mark) {
+  if (::lgetxattr(file.c_str(), mark.c_str(), nullptr, 0) >= 0) return true;
+  // The others are another's file, or none.
+  if (errno == ENODATA || errno == ENOENT || errno == EACCES || errno == ENOTSUP) return false;
+  throw std::system_error(errno, std::generic_category(), "cannot examine " + file.string());
+}
+
+}  // namespace
+
+WrittenNames::WrittenNames(const fs::path& folder, const std::string& life, Staging& staging)
+    : folder_(folder), list_(folder / plain_name(".troth-" + life + ".names")), staging_(staging) {
+  staging.announce = std::bind_front(&WrittenNames::announce, this);
+  staging.mark = "user.troth." + life;
+  staging.takes_marks = ::setxattr(staging.drafts.c_str(), staging.mark.c_str(), "", 0, 0) == 0;
+  // Each name ends in a zero, and their hash follows.
+  const std::string text = read_if_present(list_).value_or(hash_of_list(""));
+  const std::string names = text.substr(0, text.rfind('\0') + 1);
+  if (text != names + hash_of_list(names)) listed_.insert(list_);  // it stands for those that it has lost
+  std::istringstream stream(names);
+  for (std::string name; std::getline(stream, name, '\0');) listed_.insert(folder / name);
+}
+
+void WrittenNames::announce(std::span<const fs::path> files) {
   announced_.insert(files.begin(), files.end());
-  const bool may_differ = !result.sources.empty() || (result.mail && !result.mail->sent.empty());
-  if (!may_differ && listed_.empty()) return;
   const std::size_t before = listed_.size();
-  listed_.insert(files.begin(), files.end());
+  if (!staging_.takes_marks) listed_.insert(files.begin(), files.end());
   if (listed_.size() == before) return;
-  std::string text;
-  for (const fs::path& file : listed_) text += file.lexically_relative(folder_).string() + '\0';
+  std::string names;
+  for (const fs::path& file : listed_) names += file.lexically_relative(folder_).string() + '\0';
   Draft draft(staging_.drafts);
-  draft.append(text);
+  draft.append(names + hash_of_list(names));
   OpenFile(draft.path(), O_RDONLY).sync();
   staging_.release(draft.path());
   draft.publish(list_);
@@ -28,8 +52,12 @@ void WrittenNames::announce(const Unpacked& result, std::span<const fs::path> fi
 }
 
 Names WrittenNames::strangers(const Unpacked& result) const {
+  std::set<fs::path> written = listed_;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
+    if (!announced_.contains(entry) && has_mark(entry, staging_.mark)) written.insert(entry);
+  }
   Names files;
-  for (const fs::path& file : listed_) {
+  for (const fs::path& file : written) {
     if (!announced_.contains(file) && fs::is_regular_file(file) && !result.inputs.contains(file))
       files.push_back(file);
   }

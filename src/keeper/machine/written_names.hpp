@@ -1,9 +1,10 @@
-// The names that a job has given to files in its `--out`, listed in that folder as .troth-LIFE.names.
+// Which files in a job's `--out` it has written.
 //
-// After the catalog has gone back, a job may end again with other files. Only the folder is sure to remember
-// the first ones. A job that rests on nothing but its inputs ends alike each time, so it keeps no list.
+// A job may end again with other files, after a loss or once the catalog has gone back. Only the folder is
+// sure to remember the first ones. So each bears the job's life as an extended attribute. Where the file
+// system has none, the names are listed in .troth-LIFE.names.
 //
-// Invariant: a name is in the list, synced, before a file has it.
+// Invariant: the mark or the list is synced before the file has its name.
 #pragma once
 
 #include <set>
@@ -14,15 +15,15 @@ namespace troth::keeper {
 
 class WrittenNames {
  public:
-  // `staging` must outlive this.
-  WrittenNames(const fs::path& folder, const std::string& life, const Staging& staging);
+  // Sets the `mark` and `announce` of `staging`, whose folder of drafts must exist.
+  WrittenNames(const fs::path& folder, const std::string& life, Staging& staging);
 
-  // Those are about to be files of `result`.
-  void announce(const Unpacked& result, std::span<const fs::path> files);
-  // The files that the job has written for another result, and not for this one.
+  // The files that the job has written for another result, and not for this one. It reads the whole folder.
   [[nodiscard]] Names strangers(const Unpacked& result) const;
 
  private:
+  void announce(std::span<const fs::path> files);
+
   const fs::path folder_;
   const fs::path list_;
   const Staging& staging_;

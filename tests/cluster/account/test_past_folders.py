@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from account.test_pasts import PastCase
-from harness import decay, entries, eventually
+from harness import BIN, decay, entries, eventually
 from mail.test_mail import PEN_PAL
 
 
@@ -77,13 +77,39 @@ class FolderTest(PastCase):
         eventually("it has gone", lambda: not self.copies_of(name))
         self.assert_monday_is_named()
 
-    def test_a_job_without_messages_leaves_only_its_files(self) -> None:
+    def lose_past_without_attributes(self) -> None:
+        (self.scratch / "plain").touch()
+        self.environment.update(LD_PRELOAD=str(BIN.parent / "tests/libheld_folder.so"), HELD_FOLDER=str(self.scratch))
+        self.lose_past("name", b"monday")
+
+    def test_a_file_is_named_where_none_can_be_marked(self) -> None:
+        self.lose_past_without_attributes()
+        self.assert_monday_is_named()
+
+    def test_a_damaged_list_is_named(self) -> None:
+        self.lose_past_without_attributes()
+        (names,) = self.shared.glob(".troth-*.names")
+        names.write_bytes(names.read_bytes().replace(b"monday", b"sunday"))
+        status, errors = self.end_with(b"friday")
+        self.assertEqual(status, 1)
+        self.assertIn(str(names), errors)
+
+    def test_a_file_that_the_clock_has_named_is_named(self) -> None:
         self.up(1)
         self.shared = self.scratch / "shared"
         self.shared.mkdir()
-        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "write", "word", "text")
-        self.troth("wait", "a")
-        self.assertEqual({file.name for file in self.shared.iterdir()}, {"result", "word"})
+        gate = self.scratch / "gate"
+        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "clock", gate)
+        self.troth("hold", "a")
+        self.back_up("m0")
+        self.troth("up")
+        gate.touch()
+        self.assertEqual(self.end_with()[0], 0)
+        (first,) = entries(self.shared)
+        self.copy_backup_over()
+        status, errors = self.end_with()
+        self.assertEqual(status, 1)
+        self.assertIn(f"beside this one's: {first}\n", errors)
 
     def test_a_dead_machine_is_no_lost_past(self) -> None:
         self.up(3)

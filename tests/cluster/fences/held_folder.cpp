@@ -2,6 +2,7 @@
 //   mkdir, rename  the next such call renames that file to "held", waits until that goes, and makes "passed"
 //   full           no folder can be made
 //   hung           every look at a draft waits until that file goes
+//   plain          the file system has no extended attributes
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -42,6 +43,15 @@ int hold(const char* name, const char* path, Call call) {
 int held_stat(const char* path, void* status) __asm__("stat");
 int held_mkdir(const char* path, mode_t mode) __asm__("mkdir");
 int held_rename(const char* from, const char* to) __asm__("rename");
+int held_setxattr(const char* path, const char* name, const void* value, std::size_t size,
+                  int flags) __asm__("setxattr");
+
+int held_setxattr(const char* path, const char* name, const void* value, std::size_t size, int flags) {
+  if (access(order("plain").c_str(), F_OK) != 0)
+    return static_cast<int>(syscall(SYS_setxattr, path, name, value, size, flags));
+  errno = ENOTSUP;
+  return -1;
+}
 
 int held_stat(const char* path, void* status) {
   while (std::strstr(path, "/.troth-") != nullptr && access(order("hung").c_str(), F_OK) == 0) usleep(5000);

@@ -9,6 +9,7 @@
 //        pen_pal maybe             a droppable task emits
 //        pen_pal sum               adds the doubles of the message "terms"
 //        pen_pal name              the result has a file that the message in-0 names
+//        pen_pal clock FILE        once FILE exists, the result has a file that the time names
 #include <filesystem>
 #include <numeric>
 #include <thread>
@@ -79,6 +80,13 @@ troth::future<troth::report> keep_busy(const std::string& file) {
   return std::filesystem::exists(file) ? troth::ready(saying(1)) : troth::spawn<keep_busy>(file);
 }
 
+troth::future<troth::report> stamp(const std::string& file) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  if (!std::filesystem::exists(file)) return troth::spawn<stamp>(file);
+  const std::string name = std::to_string(std::chrono::system_clock::now().time_since_epoch().count());
+  return troth::ready(troth::report{"stamped", {{name, Bytes()}}});
+}
+
 troth::future<troth::report> in_groups(const std::vector<std::string>& words) {
   std::vector<troth::future<void>> files;
   for (Count index = 0, count = std::stoull(words.at(1)); index < count; ++index) {
@@ -96,6 +104,7 @@ troth::future<troth::report> root(const std::vector<std::string>& words) {
   const std::string& mode = words.at(0);
   if (mode == "echo") return troth::spawn<echo>(Count{0}, troth::receive(in(0)));
   if (mode == "name") return troth::spawn<named>(troth::receive(in(0)));
+  if (mode == "clock") return troth::spawn<stamp>(words.at(1));
   if (mode == "sum") return troth::spawn<sum>(troth::receive<double>("terms"));
   if (mode == "sweep" || mode == "chorus" || mode == "lapse") return in_groups(words);
   if (mode == "maybe")

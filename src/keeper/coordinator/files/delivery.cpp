@@ -32,7 +32,7 @@ std::string Delivery::describe() const {
                      problem_);
 }
 
-Json Delivery::advance(KeptFiles& result, std::uint64_t files) {
+Json Delivery::advance(KeptFiles& result, std::uint64_t files, bool may_have_ended) {
   const std::string& folder = record_.submission.out;
   if (record_.accepted_by_copy != name_of_copy(leadership_.machine)) {
     return {{"folder", folder},
@@ -49,11 +49,11 @@ Json Delivery::advance(KeptFiles& result, std::uint64_t files) {
     is_alone_ = true;
     problem_ = "a machine has not finished in time, so another tries";
   }
-  begin_try(result, files);
+  begin_try(result, files, may_have_ended);
   return nullptr;
 }
 
-void Delivery::begin_try(KeptFiles& result, std::uint64_t files) {
+void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_ended) {
   const auto address_of = [this](const Copy& copy) {
     return leadership_.roster.find(copy.machine)->report.member.address;
   };
@@ -66,6 +66,7 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files) {
                {"coordinator", leadership_.machine.self.address},
                {"result", record_.result},
                {"holders", Json::object()},
+               {"may_have_ended", may_have_ended},
                {"alone", is_alone_}};
   std::uint64_t bytes = record_.result.bytes;
   for (const KeptFile& segment : record_.segments) {
