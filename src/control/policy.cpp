@@ -224,7 +224,7 @@ Partners choose_partners(Partners previous, const Names& failure_domains, std::s
 }
 
 Partners choose_partners(const Names& machines, const Partners& previous, Names failure_domains,
-                         std::size_t extra) {
+                         bool wants_third_copy) {
   failure_domains.resize(machines.size());
   std::vector<std::uint32_t> position_of(machines.size());
   std::iota(position_of.begin(), position_of.end(), 0U);
@@ -236,13 +236,20 @@ Partners choose_partners(const Names& machines, const Partners& previous, Names 
   for (std::uint32_t rank = 0; rank < machines.size(); ++rank) rank_of[position_of[rank]] = rank;
   const Partners earlier = renumbered(previous, rank_of);
   Partners chosen = choose_partners(earlier, failure_domains);
-  if (extra == 0) return renumbered(chosen, position_of);
+  if (!wants_third_copy) return renumbered(chosen, position_of);
   for (std::size_t rank = 0; rank < chosen.size(); ++rank) {
     for (const std::uint32_t partner : earlier[rank]) {
       if (std::ranges::count(chosen[rank], partner) == 0) chosen[rank].push_back(partner);
     }
   }
-  return renumbered(choose_partners(std::move(chosen), failure_domains, extra), position_of);
+  chosen = choose_partners(std::move(chosen), failure_domains, 1);
+  for (std::uint32_t rank = 0; rank < chosen.size() && !chosen[rank].empty(); ++rank) {
+    const std::uint32_t first = chosen[rank].front();
+    const auto shared =
+        std::ranges::find_if(chosen[first], [rank](std::uint32_t other) { return other != rank; });
+    if (shared != chosen[first].end()) chosen[rank] = {first, *shared};
+  }
+  return renumbered(chosen, position_of);
 }
 
 std::string blame(const std::vector<Complaint>& complaints, const std::vector<Complaint>& earlier) {

@@ -94,9 +94,10 @@ using Partners = std::vector<std::vector<std::uint32_t>>;
 [[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {},
                                        std::size_t extra = 0);
 // The same, with distance measured in the order of labels and names, which positions leave when machines come
-// and go. Any `extra` partners come last, and change nothing for the others.
+// and go. A third copy goes to a partner of the first partner, which can then be an heir with nothing to
+// repair. It changes no first partner.
 [[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous,
-                                       Names failure_domains = {}, std::size_t extra = 0);
+                                       Names failure_domains = {}, bool wants_third_copy = false);
 
 // While a job's losses come sooner than its repairs end, each part has a third copy, so that an heir is not
 // the last holder of one. An attempt that has lasted this long does without it again. See
