@@ -7,6 +7,7 @@ So no heir grows, nothing new is written, and no link is short of room for what 
 import argparse
 import random
 from dataclasses import dataclass
+from typing import Callable
 
 from compare import print_table
 
@@ -63,7 +64,7 @@ def main() -> None:
     parser.add_argument("--period", type=float, default=10, help="the mean time between losses")
     parser.add_argument("--runs", type=int, default=4000)
     options, draw = parser.parse_args(), random.Random(1)
-    storms = {
+    storms: dict[str, Callable[[], list[float]]] = {
         "10 evenly": lambda: [options.period] * 10,
         "10 at random": lambda: [draw.expovariate(1 / options.period) for _ in range(10)],
         "100 at random": lambda: [draw.expovariate(1 / options.period) for _ in range(100)],

@@ -36,6 +36,6 @@ So an attempt saves something only if it outlasts the repair, and saves what it 
 
 **A loss of the heir** before its repair sent the job to its root, in the first run that allowed it (`--heirs`, eight stand-ins, the second loss).
 
-## What it leaves to build
+## What came of it
 
-Nothing here is mended by [cheaper cuts](cheap-cuts.md). It needs cuts that count before old files have a second copy, files that outlast their attempt, and a repair that many machines share.
+[Cheaper cuts](cheap-cuts.md) mend none of this. [Young cuts](young-cuts.md) count before old files have a second copy, and let those outlast their attempt. [A third copy](third-copy.md) is for the heir's loss.

@@ -471,6 +471,7 @@ void CheckpointStore::receive(Connection& sender, const Json& request) {
   if (holds) return sender.send({{"lacking", names}});
   if (resumes && !names.empty()) {
     receive_rest(sender, job, names.front(), lacking.begin()->second);
+    begin_sync(job, names.front());  // or a later cut would wait while all of the repair is synced
     return sender.send(Json::object());
   }
   sender.send({{"lacking", names}});

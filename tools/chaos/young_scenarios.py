@@ -199,11 +199,10 @@ def play_drain_in_repair(stage: Stage) -> None:
     """The heir gets notice. It is let go only once others have its parts, so its disk may go too."""
     repair = Repair(stage, stage.faults.power_loss)
     heir = repair.heirs()[0]
-    keeper = heir.keeper
-    assert keeper
     stage.cluster.record.add("notice", machines=[heir.name])
-    keeper.send_signal(signal.SIGTERM)
-    stage.expect("G6.advances", eventually(lambda: keeper.poll() == 0), "the heir did not stop after its notice")
+    heir.send(heir.pids("keeper"), signal.SIGTERM)
+    stopped = eventually(lambda: heir.keeper and heir.keeper.poll() == 0)
+    stage.expect("G6.advances", stopped, "the heir did not stop after its notice")
     stage.inject(stage.faults.empty_disk, heir)
     repair.expect_new_work_in(repair.attempt_after(repair.attempt["attempt"]), is_young=None)
     repair.finish()
