@@ -44,7 +44,7 @@ A file goes on from its last byte: two streams of files of up to 32 MiB could ot
 **Three more runs were worse.** They had four cores of a host with a load of 200, and no limit on links. One saved in every attempt, and gained 486. One had an attempt that saved nothing, and gained 420.
 In the third, the fifth loss took a young part's only copy, so the job went back to its checkpoint, and gained 192. The benchmark spares only the holders of the checkpoint's last copies.
 
-Timers showed cuts waiting up to 2.2 s for the copy of inherited parts, which ends with the partner's sync of all their files. A repair's files now start on their way to the disk as they come. That has not been timed.
+Timers showed cuts waiting up to 2.2 s for the copy of inherited parts, which ends with the partner's sync of all their files. A repair's files now start on their way to the disk as they come. One more run on those four cores then listed each first cut within 1.2 s, committed in every attempt from the sixth on, and gained 482.
 
 ## What went wrong
 
