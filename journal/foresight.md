@@ -30,6 +30,8 @@ The last row shows that no better guess is to be had. Late fetches are now 15% o
 | `fronts --work 50` | 2.87 | 2.84 | +3% |
 | `endgames --work 100` | 2.39 | 2.42 | The same |
 
+At 131,072 unknowns, this and [the change to who is served directly](whole-life-of-a-value.md#who-is-served-directly) took the H-LU without hints from 13.28 to 10.54 s. At 91bab7dc, with other changes to placement, it took 13.22.
+
 ## What failed
 
 - **`endgames` first took 2.98 s, and moved a third more.** Each machine reads most of a library of 192 tables sooner or later, so it asked for them all at once, ahead of the one that it needed.

@@ -37,6 +37,7 @@ The first keeps every sender waiting for its receivers. The second reaches every
 
 **Wrong guesses.** Lingering for 4 s seemed harmless. But groups, drivers and stalls for memory all wait for a quiet job, and one seed took 46 simulated seconds for 4.7. An idle domain now lingers no longer than before.
 The first cure asked whether all workers slept, which is false whenever one of them does the housekeeping. Going by the tree from the third release, and not the fourth, raised the hinted job's peak from 168 to 175 MB.
+Lingering for 4 s the third time, and not the fourth, raised it to 191. That was in 4cce6fd7, since the peak was measured only before the last change of the times. It is now 170, and 169 for a second seed.
 
 ## Who is served directly
 

@@ -16,7 +16,7 @@ struct Stay {
   Duration if_idle;
 };
 constexpr std::array<Stay, Links::stays> stays{
-    {{10ms, 10ms}, {40ms, 10ms}, {4s, 10ms}, {250ms, 250ms}, {4s, 250ms}}};
+    {{10ms, 10ms}, {40ms, 10ms}, {250ms, 10ms}, {250ms, 250ms}, {4s, 250ms}}};
 constexpr std::size_t first_hot_stay = 3;  // the release of a hot value's leaf climbs the whole tree
 
 constexpr std::size_t largest_cache_bytes = std::size_t{2} << 30;
@@ -121,8 +121,9 @@ bool CopyCache::linger(Link& link) {
   if (details.lingerings == 0)
     details.lingerings = links_.cache_size.past_of(hash_of(cell.address)).lingerings;
   const bool is_hot = (link.wide || link.is_hot) && (link.has_released || !cell.is_set());
-  const std::size_t stay = is_hot ? first_hot_stay + (details.lingerings != 0 ? 1 : 0)
-                                  : std::min<std::size_t>(details.lingerings, first_hot_stay - 1);
+  const std::size_t stay = is_hot || details.lingerings == most_lingerings
+                               ? first_hot_stay + (details.lingerings != 0 ? 1 : 0)
+                               : details.lingerings;
   link.state = Link::State::lingering;
   details.lingers_since = domain_.clock.now();
   links_.lingering_count.fetch_add(1);
