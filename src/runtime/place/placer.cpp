@@ -27,12 +27,14 @@ std::span<Waiter> inputs_of(Task& task) {
       task.coroutine != nullptr ? 0 : std::min(task.input_count, PlaceRules::most_compared));
 }
 
-// Whether it is mostly one large input that would have to move, and that takes long beside the task.
+// Whether it is mostly one large input that would have to move, and that takes long beside the task. A slight
+// task only takes such a value apart.
 bool is_tied_to_input(const Domain& domain, const KindRecord& kind) {
   const std::uint64_t bytes = kind.input_bytes.load(relaxed);
-  return bytes >= PlaceRules::heavy_bytes && 4 * bytes > 3 * std::uint64_t{kind.all_bytes.load(relaxed)} &&
-         PlaceRules::work_for_transfer * domain.peer_loads.nanoseconds_to_move(bytes) >
-             kind.nanoseconds.load(relaxed);
+  const std::uint64_t work = kind.nanoseconds.load(relaxed);
+  return bytes >= PlaceRules::heavy_bytes && work >= KindRecord::slight_nanoseconds &&
+         4 * bytes > 3 * std::uint64_t{kind.all_bytes.load(relaxed)} &&
+         PlaceRules::work_for_transfer * domain.peer_loads.nanoseconds_to_move(bytes) > work;
 }
 
 std::uint64_t lot_of(const Cell& cell) { return child_name(hash_of(cell.address), 0) >> 16; }
