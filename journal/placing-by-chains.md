@@ -23,7 +23,35 @@ One test guards narrow graphs: a chain leaves only if the work spawned since its
 
 Simulated, on 32 × 8 `virtual`, one run each. *Before* is the journal above or commit ddf6ddce. *After* includes that day's fetching ahead and stealing.
 
-TABLE
+| Program | Before, s | After, s | Gain over one machine |
+|---|---|---|---|
+| `alignment --work 200` | 11.8 | 4.3 | At 1.25 times its chain |
+| `fronts --work 250` | 8.7 | 2.5 | 16 |
+| `endgames --work 400` | 9.5 | 4.1 | 15 |
+| `traffic --work 30` | 4.8 | 1.9 | |
+| `catalogue --work 1 --stretch 10` | 0.71 | 0.36 | |
+| `clustering --work 100` | 5.6 | 4.5 | At 1.9 times its chain |
+| Only timed: `radiation --work 1000` | 33.0 | 9.1 | 17 |
+| `cholesky --work 500` | 18.4 | 3.9 | 20 |
+| `joins --work 400` | 13.9 | 9.1 | 7 |
+| `rivers --work 200` | 9.2 | 5.7 | 6 |
+| `treaps --work 2` | 0.83 | 0.59 | 4 |
+| `particles --work 1000` | 35.8 | 34.4 | At 1.8 times its chain |
+| The H-LU of 131,072 unknowns, which takes 5.5 s with hints | 13.3 | 11.0 | |
+| The hinted one of 32,768 | 1.44 | 1.40 | |
+
+Those runs came before slight tasks stopped gathering, except the unhinted H-LU's. Fetching ahead alone takes that to 10.5 s, so **these rules gain it nothing.**
+On 4 × 1 stand-ins of a busy host, one run each, a stencil's METG fell from 16,500 µs to 231. Choosing a place took 0.08 µs a task, by `perf` on the simulator.
+
+**Real machines gained far less.** On one noisy set of 32 × 8, in one run each, of the first form, which only followed, dealt, drew and gathered:
+
+| | ddf6ddce, s | After, s |
+|---|---|---|
+| `alignment --work 200`; `cholesky --work 200` | 6.4; 5.8 | 5.5; 4.7 |
+| `task-bench --work 100 --task-us 1000` | 3.2 | 3.1 |
+| `fronts --work 250`; `traffic --work 100`; `endgames --work 400` | Over 12 | 6.1; 10.1; 8.5 |
+
+That was not traced. The simulator charges a loop nothing for its spawns, and a dealt chain meets every stall of its machine.
 
 ## What each rule gains
 
@@ -50,16 +78,17 @@ Seconds, without it and with it. These were run at different stages, so compare 
 | Ignore copies, and always gather | 4.4, 3.9, with twice the steals. One shape only. |
 | The tables' own machine gathers too | 4.24, 4.17 |
 | Chained families need 16 grains | Cures the halves too, but costs the H-LU 6% |
-| No steal before a task has waited ten trips | H-LU of 65,536 unknowns 5.19, 4.66. `endgames` 4.2, 3.5. It was not narrowed to links of a chain, and is the next thing to try. |
+| No steal before a task has waited ten trips | H-LU of 65,536 unknowns 5.19, 4.66. `endgames` 4.2, 3.5. |
+| [The same for links of a chain only](../experiments/patient-links.patch) | H-LU of 131,072 unknowns 11.0, 9.8. `fronts` 1.16, 1.09. But `catalogue` 0.36, 0.44, and a wavefront on 8 × 2 lost over a quarter. So it is not in, and is the next thing to refine. |
 
-- **Gathering first cost the H-LU of 131,072 unknowns a fifth:** 13.2 s against 10.8. The two smaller sizes have no value of 128 KiB, and showed nothing. GATHERNOTE
+- **Gathering first cost the H-LU of 131,072 unknowns a fifth:** 13.2 s against 10.8. The two smaller sizes have no value of 128 KiB, and showed nothing. Asking that one input be most of the bytes gave 12.9 s, and leaving out slight tasks 11.0.
 - A coroutine's mean run says little of its steps: one run may cover many, and brief runs are seldom timed. So its first thousand runs count their awaits.
 - A loop spawns its whole graph before a task ends, and a lone worker can run none meanwhile. So it waits for a time, which may come from a thief.
 
 ## What still misses
 
 - A function that is untimed after that wait is taken for long. So brief tasks that all wait for something later can be dealt at a loss.
-- `clustering` and `particles` did not move. Their rounds were divided already. By reading, what is left is the trips of each round's model and sums.
+- `clustering` and `particles` hardly moved. Their rounds were divided already. By reading, what is left is the trips of each round's model and sums.
 - Thieves take conversing coroutines before they start, however brief their steps. A ring of 256 with steps of 3 µs took four times as long on 8 machines as on one.
 - The first machine keeps a round trip's worth of conversing coroutines, since their number is unknown until the loop ends.
-- `src/runtime/place` grew: these rules take about 780 lines, where the old took 520.
+- `src/runtime/place` grew: these rules take about 815 lines, where the old took 520.
