@@ -12,3 +12,9 @@ First set:
 2. What makes a flight slow in the tight executor: its bytes, TCP, or kernels that keep the network's threads from a core?
 3. Does running urgent tasks twice outlast real stalls?
 4. Do seats, `now_due` and the lanes each gain by themselves?
+
+Second set:
+
+5. The first set was too noisy for single runs. What do 2 to 4 give when each is repeated in random order?
+6. The first 16,384 rows take two or three times as long as later ones. Is that the wait for a ranking?
+7. Does the lookahead gain on 8 real machines what it gains in the simulator?

@@ -57,7 +57,7 @@ struct Mesh {
       if (machine < self) diallers.emplace_back([&, machine] {
         for (int which = 0, fd, tries = 0; which <= lanes; ++which) {
           while (fd = socket(AF_INET, SOCK_STREAM, 0), connect(fd, &peers[machine].address, sizeof(sockaddr_in)) != 0)
-            if (close(fd), usleep(100000); ++tries > 600) die("connect");
+            if (close(fd), usleep(100000); ++tries > 3000) die("connect");
           if (const int hello[2] = {self, which}; write(fd, hello, 8) != 8) die("hello");
           keep(machine, which, fd);
         }

@@ -24,6 +24,8 @@ struct Path {
 struct Tally {
   Path pivot, end;
   double bytes = 0, writes = 0, resent = 0, busy = 0, stolen = 0, segments = 0;
+  double eighth_at = 1e18;  // when an eighth of the rows had been factored
+  std::array<int, 400> flights{};  // all of those within the first tier, in steps of 0.25 ms
 };
 
 class Run {
@@ -62,6 +64,14 @@ class Run {
     {
       vector<std::jthread> threads;
       for (Worker& worker : workers) threads.emplace_back([&] { work(worker); });
+      // A core that never halts need not wait for its host when a packet comes.
+      for (int core = 0; core < 8 && peers[mesh.self].tier < set("awake", 0); ++core)
+        threads.emplace_back([&, core] {
+          const uint64_t mask = 1 << core;
+          const sched_param none{};
+          syscall(SYS_sched_setaffinity, 0, sizeof mask, &mask), sched_setscheduler(0, SCHED_IDLE, &none);
+          for (volatile uint64_t state = 0; !stop;) state = hlu::run_steps(state, 1000);
+        });
       while (left) usleep(2000);
       mesh.exchange('.');
       stop = true;
@@ -153,6 +163,7 @@ class Run {
   bool keep(Worker& worker, int value, char* block) {
     if (char* none = nullptr; !blocks[value].compare_exchange_strong(none, block)) return worker.spare[size_class(value)].push_back(block), false;
     if (const int after = graph.after[graph.values[value].task]; after > frontier) frontier = after;
+    if (frontier >= graph.header.tree.unknowns / 8 && tally.eighth_at == 1e18) tally.eighth_at = now() + lead;
     return true;
   }
   void have(int value) {
@@ -359,6 +370,7 @@ class Run {
       const double flew = now() + lead - path.at;
       const int tier = peers[head.from].tier | peers[mesh.self].tier;
       path.at += flew, path.flying[tier] += flew, ++path.flights[tier], path.stalled += flew > 0.01 ? flew : 0;
+      if (tier == 0) ++std::atomic_ref(tally.flights[std::clamp<int>(flew * 4e3, 0, 399)]);
       if (keep(worker, head.value, block)) have(head.value);
     }
     return used;
@@ -461,12 +473,17 @@ class Run {
     for (int machine = 0; machine < mesh.machines; ++machine) {
       const int tier = peers[machine].tier, size = tier ? mesh.machines - plan.soon : plan.soon;
       sum.bytes += all[machine].bytes, sum.writes += all[machine].writes, sum.resent += all[machine].resent, sum.segments += all[machine].segments;
+      sum.eighth_at = std::min(sum.eighth_at, all[machine].eighth_at);
+      std::ranges::transform(sum.flights, all[machine].flights, sum.flights.begin(), std::plus());
       tiers[tier].busy += all[machine].busy / size, tiers[tier].stolen += all[machine].stolen / size;
     }
+    std::partial_sum(sum.flights.begin(), sum.flights.end(), sum.flights.begin());
+    const auto flight = [&](double share) { return 0.25 * (std::ranges::lower_bound(sum.flights, share * sum.flights.back()) - sum.flights.begin() + 0.5); };
     printf("%-34s %5.2f s pace %.2f = run %.2f queue %.2f unsent %.2f fly %.2f/%.2f + %.2f/%.2f stall %.2f; back %.2f; %.1f GB %.0fk writes %.0fk segs %.0f resent; "
-           "cores %.1f %.1f stolen %.2f %.2f\n", name, seconds, (chain.at - start) * each, chain.running * each, chain.queued * each, chain.unsent * each,
+           "cores %.1f %.1f stolen %.2f %.2f; first %.2f; flights %.1f %.1f %.1f %.1f\n", name, seconds, (chain.at - start) * each, chain.running * each, chain.queued * each, chain.unsent * each,
            chain.flying[0] * each, chain.flights[0] * each / 1e3, chain.flying[1] * each, chain.flights[1] * each / 1e3, chain.stalled * each,
-           start + seconds - chain.at, sum.bytes / 1e9, sum.writes / 1e3, sum.segments / 1e3, sum.resent, tiers[0].busy, tiers[1].busy, tiers[0].stolen, tiers[1].stolen);
+           start + seconds - chain.at, sum.bytes / 1e9, sum.writes / 1e3, sum.segments / 1e3, sum.resent, tiers[0].busy, tiers[1].busy, tiers[0].stolen, tiers[1].stolen,
+           (sum.eighth_at - start) * each * 8, flight(0.1), flight(0.5), flight(0.9), flight(0.99));
     fflush(stdout);
   }
 };
