@@ -93,8 +93,7 @@ class TcpDriver final : public Driver {
   void flush(std::span<Port> ports, bool even_held = false) {
     const Instant now = hub_.clock.now();
     for (Port& port : ports) {
-      if (even_held || now >= port.held_until())
-        agent_.drain(port, [&](const Post& post) { stage(post, now); });
+      if (even_held || now >= port.held_until()) agent_.drain(port, [&](const Post& post) { stage(post); });
     }
     if (!staged_.empty()) mail_staged();
     if (hub_.may_have_due(now)) {
@@ -107,14 +106,13 @@ class TcpDriver final : public Driver {
     hub_.tend(now, false, nullptr);
   }
 
-  void stage(const Post& post, Instant now) {
+  void stage(const Post& post) {
     Route& route = routes_[post.to];
     if (route.lanes == nullptr) route.lanes = &hub_.lanes_to(post.to);
     const bool small = post.large_bytes == 0 && post.priority != last_priority;
     if (small && join(route, post)) return;
     if (small && route.small == nullptr) route.small = &batch_for(route.lanes->choose_for_small());
-    Lane* const lane =
-        small ? nullptr : &route.lanes->choose_for_large(post.wire_bytes(), post.priority, now);
+    Lane* const lane = small ? nullptr : &route.lanes->choose_for_large(post.priority);
     Batch& batch = small ? *route.small : batch_for(*lane);
     if (!small) {
       // At once, since the next choice depends on it.
