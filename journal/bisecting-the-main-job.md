@@ -18,3 +18,7 @@ Second set:
 5. The first set was too noisy for single runs. What do 2 to 4 give when each is repeated in random order?
 6. The first 16,384 rows take two or three times as long as later ones. Is that the wait for a ranking?
 7. Does the lookahead gain on 8 real machines what it gains in the simulator?
+
+Fourth set, since most of the third's results were lost in their copying:
+
+10. Where between the executor and Troth does the steady pace change? And do the changes hold at full size, with `now_due` and without?
