@@ -62,7 +62,7 @@ With 1,000 values that hold futures, each read in six rounds on 20 stand-ins, no
 
 A profile of the broadcast to 188 nodes on 4 cores showed over half of the cores in use while every node was idle. Half of that was the sampler, which had begun to wake each node every 4 ms, and the rest was timers.
 The sampler now starts with a stride that grows with the domains, and a lingering proxy wakes its domain only when it is due.
-On a busy host the broadcast then took 82, 62, 113 and 58 ms, against 82, 54, 81 and 87 for ddf6ddce, which had no sampler, and about 20 for the plain one. So the aim of twice is still **missed**.
+On a quiet host of 32 cores, the broadcast to 1,500 nodes then took 72, 72 and 78 ms, in turn with 103, 70 and 72 for ddf6ddce, which had no sampler. The plain one took 21. So the aim of twice is still **missed**, at 3.4 times.
 
 ## Still open
 
