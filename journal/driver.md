@@ -69,6 +69,8 @@ An idle job bids with the least priority, so the existing final cut and allotmen
 
 **A wrong guess** was that a woken job need only outrank the borrower while that runs. The borrower stopped, its claim on its machines then counted as an equal's, and it started again: 14 attempts in 3 s. The loan now covers claims too.
 
+**A stale word.** A node that hung just before a message came left its last tally, which said idle. After 2 s the job was idle again, lost its machines to another, and never read the message. Up to 64 machines the hang is found at about the same moment, and in larger clusters later. Now an attempt that has had a call, and ends with no final cut, wakes its job.
+
 ## What a tester found
 
 A model that had not written it tried the first version.

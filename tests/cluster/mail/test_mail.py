@@ -5,8 +5,10 @@ import json
 import os
 import pathlib
 import shutil
+import signal
 import struct
 import subprocess
+import time
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, decay, entries, eventually
 from lives.test_set_aside import SetAsideCase
@@ -356,6 +358,22 @@ class LossesTest(MailCase):
         self.assert_echoed(job)
         errors = follower.communicate(timeout=PATIENCE_SECONDS)[1]
         self.assertEqual((follower.returncode, errors.count("wrote ")), (0, self.turns), errors)
+
+    def test_a_job_whose_node_hangs_before_it_sees_a_message_is_not_left_idle(self) -> None:
+        self.up(1)
+        job = self.pen_pal("echo")
+        self.talk(job, 1)
+        eventually("it is idle", lambda: self.job(job)["idle"])
+        machine = self.machine("m0")
+        os.kill(machine["node_pids"][0], signal.SIGSTOP)
+        self.send_next(job)
+        self.pen_pal("echo")  # which keeps the machine, if it gets it
+        # The node's last word then stands for longer, as it does in a large cluster.
+        os.kill(machine["keeper_pid"], signal.SIGSTOP)
+        time.sleep(2)
+        os.kill(machine["keeper_pid"], signal.SIGCONT)
+        self.talk(job, 0)
+        self.assert_echoed(job)
 
     def test_a_talk_outlives_a_hold_a_stop_decay_and_a_retirement(self) -> None:
         self.up(3)

@@ -202,8 +202,11 @@ void Job::advance(const Tallies& tallies) {
   const std::optional<Ending> ending = current_ ? current_->ending() : std::nullopt;
   if (!ending) return;
   if (ending->kind == Ending::Kind::gives_way && current_->signal().paused &&
-      !ending->reason.ends_with(unsaved_work))
+      !ending->reason.ends_with(unsaved_work)) {
     history().note_final_cut();
+  } else if (callers_.called_at > current_->began()) {
+    note_call();  // its nodes may have fallen silent before they saw that one
+  }
   ending->kind == Ending::Kind::fails_job ? end("failed", ending->reason) : close_attempt(*ending);
 }
 
