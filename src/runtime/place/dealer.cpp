@@ -143,7 +143,7 @@ std::optional<DomainIndex> Dealer::deal_whole(Task& first, const Inputs& inputs)
   if (work == Duration{} || !may_be_dealt(first.spec) || std::ranges::all_of(first.waiters(), is_ready))
     return std::nullopt;
   await_timing(first.spec.kind, false);
-  const Duration move = move_cost(domain_, 0, inputs.own_bytes + inputs.shared_bytes).delay;
+  const Duration move = delay_of_move(domain_, inputs.own_bytes + inputs.shared_bytes);
   return work >= Rules::moves_for_whole * move ? next_taker(first.spec, 0, 1) : std::nullopt;
 }
 
@@ -160,7 +160,7 @@ std::optional<DomainIndex> Dealer::deal(Task& child, const Inputs& inputs, std::
       inputs.distance != UINT32_MAX ? inputs.distance : std::max(last_row, loop_.position);
   const Duration slack(before * work / domain_.scheduler.workers());
   // Those that share an input all wait for the whole of it.
-  if (work < KindRecord::slight_nanoseconds || slack < move_cost(domain_, 0, 2 * inputs.shared_bytes).delay)
+  if (work < KindRecord::slight_nanoseconds || slack < delay_of_move(domain_, 2 * inputs.shared_bytes))
     return std::nullopt;
   std::uint64_t bytes =
       child.arguments->total_bytes + inputs.own_bytes + kind.output_bytes.load(relaxed) / made_->uses;

@@ -23,16 +23,10 @@ inline Duration cpu_to_move(const Domain& domain, std::uint64_t bytes) {
 // The task itself, its result, and a request and a value for each input.
 inline std::size_t messages_for(const Task& task) { return 2 * std::size_t{task.input_count} + 2; }
 
-struct MoveCost {
-  Duration cpu;    // at each end
-  Duration delay;  // from the start of the move until its result is back
-};
-
-// By this job's measured round trip and links. It takes three relaxed loads, on any thread.
-inline MoveCost move_cost(const Domain& domain, std::size_t messages, std::uint64_t bytes) {
+// From the start of a move until its result is back, by this job's measured round trip and links.
+inline Duration delay_of_move(const Domain& domain, std::uint64_t bytes) {
   const PeerLoads& loads = domain.peer_loads;
-  return {cpu_to_move(domain, bytes) + static_cast<std::int64_t>(messages) * message_time,
-          Duration(loads.round_trip_nanoseconds.load(relaxed) + loads.nanoseconds_to_move(bytes))};
+  return Duration(loads.round_trip_nanoseconds.load(relaxed) + loads.nanoseconds_to_move(bytes));
 }
 
 // The least work that pays for a move whose bytes take that long.
