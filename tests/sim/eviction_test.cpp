@@ -142,7 +142,7 @@ TEST(Eviction, AColdFileThatWasDamagedBeforeARestoreIsSavedAgainAndDoesNoHarm) {
   settings.faults = {.ended_attempts = 4, .damage_one_in = 1};
   // A checkpoint must come before the file's reader does.
   std::uint64_t saved = 0;
-  for (const Duration interval : {5ms, 20ms}) {
+  for (const Duration interval : {100us, 5000us, 20000us}) {
     settings.checkpoint_interval = interval;
     saved += run_seeds(16, settings, AllAtOnce<2, 1>::program())[Probe::damaged_files_saved];
   }
