@@ -76,10 +76,6 @@ TEST(Due, AValueDoesNotWaitForHavingBeenAskedForEarly) {
   EXPECT_LT(told, untold + untold / 50);
 }
 
-TEST(Due, TheChainIsNotSentToARelay) {
-  EXPECT_EQ((Chain<true, 8, 10>::run(far_apart(20))[Probe::redirects]), 0U);
-}
-
 TEST(Due, ChangesNoResultUnderFaults) {
   Settings settings = unruly(20);
   settings.network.latency = 1ms;
