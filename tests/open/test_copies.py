@@ -8,6 +8,7 @@ from filler import filling
 from harness import eventually
 from isolation import shell
 from programs import ProgramTest
+from site_etcd import SiteEtcd
 from test_isolated import IsolatedCase
 
 ISOLATED = True
@@ -40,6 +41,33 @@ class FullDiskTest(IsolatedCase):
                 eventually("it ends or stalls", lambda: submission.poll() is not None or self.status()["problem"])
             deletion = self.start("delete", "--dir", self.dir, job)
             self.assertTrue(within(10, lambda: deletion.poll() == 0), "the deletion waits for room")
+
+
+class LoneCoordinatorTest(IsolatedCase):
+    def keeper_options(self) -> tuple[object, ...]:
+        return SiteEtcd(self, 7100, "10.0.0.254").options
+
+    def test_a_narrow_jobs_checkpoint_outlasts_a_coordinator_that_reaches_only_a_sites_etcd(self) -> None:
+        self.up_apart(4)
+        old = self.status()["coordinator"]
+        jobs = [self.submit_held(options=("--machines", 2)) for _ in range(2)]
+        for job in jobs:
+            self.await_checkpoint(job)
+        (job,) = (job for job in jobs if any(self.folder(old).glob(f"work/{job}*")))
+        if TRIGGER:
+            rest = self.split([old])
+        else:
+            rest = self.bystanders()
+            self.kill_machines(old)
+
+        def resumed() -> list[int]:
+            status = self.seen_from(rest[0])
+            (report,) = (each for each in status["jobs"] if each["id"] == job)
+            last = report["history"][-1]
+            is_new = status["coordinator"] in rest and last["attempt"] > 1
+            return [last["checkpoint"]] if is_new and last["running_at"] and not last["ended_because"] else []
+
+        self.assertGreater(eventually("the others run it", resumed)[0], 0, "started again from its root")
 
 
 class CrowdTest(ProgramTest):
