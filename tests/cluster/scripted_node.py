@@ -14,6 +14,7 @@ import select
 import shutil
 import signal
 import socket
+import struct
 import sys
 import time
 from typing import Any
@@ -204,15 +205,9 @@ class Domain:
         protocol = self.launch["protocol"] - self.options.protocols_behind
         self.send("started", protocol=protocol, pids=[os.getpid()], identity="odd" if odd else "usual")
         if "TROTH_TRACE" in os.environ:
-            event = {
-                "name": "round",
-                "ph": "X",
-                "ts": time.time() * 1e6,
-                "dur": 5,
-                "pid": self.index,
-                "tid": 0,
-            }
-            pathlib.Path(os.environ["TROTH_TRACE"]).write_text(json.dumps(event) + "\n")
+            header = {"version": 3, "domain": self.index, "first_node": self.index, "kinds": ["round"]}
+            record = struct.pack("=QQQqqqIHHII", self.index + 1, 0, 0, 0, time.time_ns(), 5000, 0, 0, 0, 0, 0)
+            pathlib.Path(os.environ["TROTH_TRACE"]).write_bytes(json.dumps(header).encode() + b"\n" + record)
         self.restore()
         self.misbehave()
         if self.index == 0:

@@ -80,7 +80,9 @@ class JobTest(ClusterTest):
         )
         self.troth("trace", job, "--node", "1,2", "--out", "trace.json")
         events = json.loads((self.scratch / "trace.json").read_text())["traceEvents"]
-        self.assertEqual(sorted(event["pid"] for event in events), [1, 2])
+        tasks = [event for event in events if event["name"] == "round"]
+        # The critical path is drawn once more, on a track of its own.
+        self.assertEqual(sorted(task["pid"] for task in tasks if task["pid"] in range(4)), [1, 2])
 
     def test_only_the_result_stays_on_disk_until_the_job_is_deleted(self) -> None:
         self.up(2)
