@@ -6,6 +6,9 @@ namespace {
 // No round number, or it could keep step with a program that sleeps.
 constexpr Duration tick_length(std::int64_t{1} << 22);
 constexpr std::size_t most_moments = 512;
+// Each look wakes an idle node, so it keeps fewer until it has slowed to this stride.
+constexpr std::int64_t restful_stride = 8;
+constexpr std::size_t most_hasty_moments = 64;
 
 Duration wall_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -19,7 +22,7 @@ Duration Sampler::tend() {
     moments_.push_back(look());
     moments_.back().tick = tick;
   }
-  if (moments_.size() == most_moments) {
+  if (moments_.size() == (stride_ < restful_stride ? most_hasty_moments : most_moments)) {
     stride_ *= 2;
     std::erase_if(moments_, [&](const launch::Moment& moment) { return moment.tick % stride_ != 0; });
   }
