@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <csignal>
 #include <filesystem>
 #include <iostream>
 #include <map>
@@ -52,7 +53,10 @@ Word dawdle(const Tile& tile, int microseconds) {
   std::this_thread::sleep_for(std::chrono::microseconds(microseconds));
   return tile.size();
 }
-Word crash() { std::abort(); }
+Word crash() {
+  (void)std::signal(SIGABRT, SIG_DFL);  // the report of a crash allocates, which would stop a sanitizer first
+  std::abort();
+}
 Word read_input() { return std::getchar(); }
 Word read_clock() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 Word await_folder(const std::string& path) {

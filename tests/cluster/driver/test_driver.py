@@ -101,7 +101,7 @@ class HostTest(DriverTest):
         self.assertIn("the process that runs the tasks has gone", self.end(1))
         self.begin()
         self.order("crash unread")
-        self.assertIn("error: the process that runs the tasks died of SIG", self.ask("finish"))
+        self.assertIn("error: the process that runs the tasks died of SIGABRT", self.ask("finish"))
         self.end()
 
     def test_finish_refuses_later_calls_and_waits_for_an_earlier_get(self) -> None:
