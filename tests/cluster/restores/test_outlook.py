@@ -19,7 +19,9 @@ class OutlookTest(ClusterTest):
         earlier, outlook = self.first_outlook("calm")
         self.assertEqual(outlook["seconds_between_losses"], 0)
         self.assertGreater(outlook["bookkeeping_seconds"], 0)
-        for attempt, machine in enumerate(("m6", "m5"), start=2):
+        # The record of losses is the coordinator's, and goes with it.
+        others = sorted({"m4", "m5", "m6"} - {self.status()["coordinator"]}, reverse=True)
+        for attempt, machine in enumerate(others[:2], start=2):
             self.kill_machines(machine)
             for _ in range(4):
                 self.await_checkpoint(earlier, attempt)
