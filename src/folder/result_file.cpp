@@ -101,7 +101,7 @@ Blob repack_result(const fs::path& head, const Sink& sink) {
 
 void Staging::seal(const fs::path& draft) const {
   if (takes_marks && ::setxattr(draft.c_str(), mark.c_str(), "", 0, 0) != 0)
-    throw std::system_error(errno, std::generic_category(), "cannot mark " + draft.string());
+    throw_errno("cannot mark " + draft.string());
   OpenFile(draft, O_RDONLY).sync();
 }
 

@@ -114,7 +114,7 @@ task<std::uint64_t> root(Arguments /*arguments*/) {
   co_return total;
 }
 
-TEST(Due, AHomeKnowsWhenItsUrgentReadersHaveFinished) {
+TEST(Due, AHomeEvictsWhatUrgentReadersHaveFinishedWith) {
   Settings settings = far_apart(20);
   settings.memory_bytes = 8 << 20;
   const Probes probes =

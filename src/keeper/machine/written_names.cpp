@@ -18,7 +18,7 @@ bool has_mark(const fs::path& file, const std::string& mark) {
   if (::lgetxattr(file.c_str(), mark.c_str(), nullptr, 0) >= 0) return true;
   // The others are another's file, or none.
   if (errno == ENODATA || errno == ENOENT || errno == EACCES || errno == ENOTSUP) return false;
-  throw std::system_error(errno, std::generic_category(), "cannot examine " + file.string());
+  throw_errno("cannot examine " + file.string());
 }
 
 }  // namespace
