@@ -88,14 +88,19 @@ need_packages() {
   fi
 }
 
-# Prints how many compilers may run at once: TROTH_JOBS, or one for each core that has 2 GiB of memory.
-job_count() {
+free_kib() {
   local kib limit
   kib=$(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo)
   limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
   if [[ $limit =~ ^[0-9]+$ ]] && ((limit / 1024 < kib)); then kib=$((limit / 1024)); fi
-  local by_memory=$((kib >> 21 > 0 ? kib >> 21 : 1)) cores
-  cores=$(nproc)
+  echo "$kib"
+}
+
+# Prints how many compilers may run at once: TROTH_JOBS, or one for each core that has 2 GiB of memory.
+job_count() {
+  local kib cores
+  kib=$(free_kib) cores=$(nproc)
+  local by_memory=$((kib >> 21 > 0 ? kib >> 21 : 1))
   echo "${TROTH_JOBS:-$((by_memory < cores ? by_memory : cores))}"
 }
 
