@@ -69,7 +69,10 @@ void add_ready(CLI::App& app) {
       if (!fs::exists(options->where.dir / keeper::credentials_folder) && keeper::now() < deadline) continue;
       try {
         Client client = options->where.connect();
-        return await_machines(client, options->machines, deadline - keeper::now());
+        // Whoever restarts machines one by one must not stop the next before the catalog can spare it.
+        const Duration left = deadline - keeper::now();
+        return await_machines(
+            client, options->machines, left, [] {}, left);
       } catch (const NoAnswer&) {
         if (keeper::now() > deadline) throw;
       }

@@ -182,7 +182,7 @@ std::string await_keeper(const fs::path& dir, int pid) {
 }
 
 void await_machines(Client& client, std::uint32_t count, Duration patience,
-                    const std::function<void()>& meanwhile) {
+                    const std::function<void()>& meanwhile, Duration for_healing) {
   const Instant deadline = now() + patience;
   std::optional<Instant> all_up_at;
   for (Duration pause = 2ms;; pause = std::min<Duration>(pause * 3 / 2, 50ms)) {
@@ -196,9 +196,9 @@ void await_machines(Client& client, std::uint32_t count, Duration patience,
     const std::string problem = status.value("problem", "");
     const bool all_up = up >= count && problem.empty();
     if (all_up && !all_up_at) all_up_at = now();
-    // Whoever restarts machines one by one must not stop the next before the catalog can spare it.
-    if (all_up &&
-        (!status.at("catalog").value("healing", false) || now() > std::min(deadline, *all_up_at + 10s))) {
+    const bool heals = all_up && status.at("catalog").value("healing", false);
+    if (all_up && (!heals || now() > std::min(deadline, *all_up_at + for_healing))) {
+      if (heals) remark("troth: the catalog is still healing, and may not yet be able to spare a machine\n");
       const std::string caveat = status.at("catalog").at("problem");
       if (!caveat.empty()) remark("troth: {}\n", caveat);
       return;

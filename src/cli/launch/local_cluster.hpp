@@ -47,9 +47,10 @@ security::Credentials credentials_in(const fs::path& dir);
 // Returns its address once it listens. Throws its last words if it exits.
 std::string await_keeper(const fs::path& dir, int pid);
 
-// `meanwhile` may throw to end the wait.
+// `meanwhile` may throw to end the wait. A catalog that is healing gets `for_healing` of the patience.
 void await_machines(
-    Client& client, std::uint32_t count, Duration patience, const std::function<void()>& meanwhile = [] {});
+    Client& client, std::uint32_t count, Duration patience, const std::function<void()>& meanwhile = [] {},
+    Duration for_healing = std::chrono::seconds(10));
 
 // Whether some keeper shows, within about `patience`, that it coordinates with a working catalog.
 [[nodiscard]] bool has_current_coordinator(Client& client, Duration patience);

@@ -30,14 +30,24 @@ class DepartureTest(CallerCase):
         self.assertEqual(self.addresses().keys(), staying)
         self.nightly()
 
+    def assert_ready_waits_for_a_replacement(self) -> None:
+        victim = max(set(self.settle()) - {self.status()["coordinator"]})
+        self.kill_machines(victim)
+        self.troth("ready", "--machines", 3)
+        self.assertEqual(set(self.status()["catalog"]["holders"]), self.addresses().keys() - {victim})
+
     def test_ready_waits_until_a_dead_holder_is_replaced(self) -> None:
         self.up(4)
         for _ in range(4):
-            victim = max(set(self.settle()) - {self.status()["coordinator"]})
-            self.kill_machines(victim)
-            self.troth("ready", "--machines", 3)
-            self.assertEqual(set(self.status()["catalog"]["holders"]), self.addresses().keys() - {victim})
+            self.assert_ready_waits_for_a_replacement()
             self.troth("up")
+
+    def test_ready_waits_for_a_new_holder_that_is_slow(self) -> None:
+        etcd = self.scratch / "slow-etcd"
+        etcd.write_text('#!/bin/sh\ncase "$*" in *state=existing*) sleep 12 ;; esac\nexec etcd "$@"\n')
+        etcd.chmod(0o755)
+        self.up(4, "--etcd", etcd)
+        self.assert_ready_waits_for_a_replacement()
 
     def test_every_member_of_etcd_is_retired_at_once(self) -> None:
         self.retire_holders_at_once()
