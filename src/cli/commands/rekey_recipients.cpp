@@ -135,26 +135,30 @@ void disown_all_but(const fs::path& dir, const keeper::Tls& tls, const Json& rec
 
 void open_catalog_among(Client& client, const Json& recipients) {
   const std::set<std::string> names = names_of(client.tls(), recipients);
+  Names awaited;  // The catalog opens first, and only then can its coordinator forget them.
   for (const Instant deadline = keeper::now() + 60s;;) {
-    const Json status = client.try_call("status", {{"jobs", false}, {"current", true}}, 1s);
-    if (!status.contains("again")) return;
-    Names awaited = status.value("/catalog/holders"_json_pointer, Names());
-    std::erase_if(awaited, [&](const std::string& name) { return names.contains(name); });
+    Json answer = Json::object();
+    if (awaited.empty()) {
+      answer = client.try_call("status", {{"jobs", false}, {"current", true}}, 1s);
+      if (!answer.contains("again")) return;
+      awaited = answer.value("/catalog/holders"_json_pointer, Names());
+      std::erase_if(awaited, [&](const std::string& name) { return names.contains(name); });
+    }
     std::string obstacle;
     // One holder is never a majority. Several may be, and be going on with the old credentials.
     if (awaited.size() > 1) {
       obstacle = fmt::format("the catalog waits for those that are left out; run troth forget {}",
                              fmt::join(awaited, " "));
-    } else if (keeper::now() > deadline) {
-      obstacle = status["again"];
     } else if (!awaited.empty()) {
       try {
-        if (!try_to_forget(client, awaited, false, 10s, false).contains("again"))
-          remark("troth: {} held the catalog, and is forgotten\n", awaited.front());
+        answer = try_to_forget(client, awaited, false, 10s, false);
+        if (!answer.contains("again"))
+          remark("troth: {} held the catalog, and is forgotten\n", std::exchange(awaited, {}).front());
       } catch (const keeper::Refusal& refusal) {
         obstacle = fmt::format("the catalog waits for troth forget {}: {}", awaited.front(), refusal.what());
       }
     }
+    if (keeper::now() > deadline && obstacle.empty()) obstacle = answer.value("again", "");
     if (!obstacle.empty()) throw std::runtime_error("the new credentials are in use, but " + obstacle);
   }
 }
