@@ -9,6 +9,7 @@ import resource
 import shutil
 import signal
 import socket
+import socketserver
 import ssl
 import struct
 import subprocess
@@ -45,7 +46,7 @@ class CallerCase(NightlyCase):
         context.load_cert_chain(self.dir / "credentials/member.pem", self.dir / "credentials/member.key")
         return context
 
-    def call(self, address: str, request: Any) -> Any:
+    def call(self, address: str, request: Any, pass_on: Callable[[bytes], object] = lambda _: None) -> Any:
         host, port = address.split(":")
         link = self.context(ssl.PROTOCOL_TLS_CLIENT).wrap_socket(socket.create_connection((host, int(port))))
         with link, link.makefile("rb") as stream:
@@ -53,7 +54,7 @@ class CallerCase(NightlyCase):
             for message in (frame(request), *upload):
                 link.sendall(message)
                 while "working" in (reply := read_frame(stream)):
-                    pass
+                    pass_on(frame(reply))
             return reply
 
 
@@ -63,26 +64,34 @@ class RequestTest(CallerCase):
         """An address that passes a command's requests on to the coordinator, and notes them."""
         coordinator = self.coordinator()
 
-        def relay() -> None:
-            link = self.context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(listener.accept()[0], server_side=True)
-            with link, link.makefile("rb") as stream, contextlib.suppress(OSError):
+        def relay(caller: socket.socket, *_: object) -> None:
+            with (
+                contextlib.suppress(OSError),
+                self.context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(caller, server_side=True) as link,
+                link.makefile("rb") as stream,
+            ):
                 while stream.peek(1):
-                    requests.append(read_frame(stream))
-                    if requests[-1]["type"] == "put":
+                    if (request := read_frame(stream))["type"] == "put":
                         link.sendall(frame({}))
-                        requests[-1]["content"] = stream.read(requests[-1]["blob"]["bytes"]).hex()
-                    link.sendall(frame(edit(self.call(coordinator, requests[-1]))))
+                        request["content"] = stream.read(request["blob"]["bytes"]).hex()
+                    requests.append(request)
+                    # A command waits for a slow answer only while it hears that the keeper is working.
+                    link.sendall(frame(edit(self.call(coordinator, request, link.sendall))))
 
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            thread = threading.Thread(target=relay, daemon=True)
-            thread.start()
-            yield f"127.0.0.1:{listener.getsockname()[1]}"
-            thread.join()
+        with socketserver.ThreadingTCPServer(("127.0.0.1", 0), relay) as server:  # type: ignore[arg-type]
+            threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+            try:
+                yield f"127.0.0.1:{server.server_address[1]}"
+            finally:
+                server.shutdown()
 
     def record(self, command: str, *arguments: object) -> list[Any]:
+        # From the cluster's own folder, a command whose answer is late would go round to another address.
+        client = self.scratch / "client"
+        shutil.copytree(self.dir / "credentials", client / "credentials", dirs_exist_ok=True)
         requests: list[Any] = []
         with self.recording(requests) as address:
-            self.troth(command, "--connect", address, *arguments)
+            self.succeed(command, "--dir", client, "--connect", address, *arguments)
         self.assertIn(command, [request["type"] for request in requests])
         return requests
 
