@@ -8,6 +8,7 @@
 #include "catalog/checked_value.hpp"
 #include "catalog/etcd_history.hpp"
 #include "catalog/fork.hpp"
+#include "catalog/protobuf.hpp"
 #include "catalog/replica.hpp"
 
 namespace troth::catalog {
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration step_limit = 10s;
 constexpr Duration fetch_limit = 30s;
 constexpr std::uint64_t most_entries_behind = 256;  // for a copy to be compared with the newest
+constexpr std::uint64_t entry_term = 2;             // a field of an entry of etcd's log
 
 // On top of those, since a limit that a large catalog cannot meet would fail in the same way for ever.
 Duration time_to_send(std::uintmax_t bytes) {
@@ -108,21 +110,23 @@ void settle_differences(Copy& copy, const std::vector<Copy>& copies) {
   }
 }
 
-// Whether the log of `other` is the start of that of `chosen`, or all of it, and neither database is further.
+// Whether the log of `other` may be the start of that of `chosen`, or all of it, and neither database is
+// further.
 bool can_vote(const Inventory& other, const Inventory& chosen) {
-  return other.era == chosen.era && other.position.first == chosen.position.first &&
+  return other.era == chosen.era && other.position.first <= chosen.position.first &&
          std::max({other.position.second, other.applied, chosen.applied}) <= chosen.position.second &&
          chosen.position.second - other.position.second <= (chosen.layout.etcd ? most_entries_behind : 0) &&
          !chosen.cut_short && !other.cut_short;
 }
 
 // Gives `lagging` the state that `newest` has of each key that the entries which it lacks name. Returns false
-// if those cannot be read.
-bool catch_up(Table& lagging, std::uint64_t last_index, const Copy& newest, const Inventory& source,
-              Peers& peers) {
+// if those cannot be read, or if its log, which has its `end` there, is not the start of the newest.
+bool catch_up(Table& lagging, LogPosition end, const Copy& newest, const Inventory& source, Peers& peers) {
+  if (end == source.position) return true;
+  // After an election, the logs agree only if its last entry has the same term in both.
   std::set<std::uint64_t> lacking;
-  while (last_index < source.position.second) lacking.insert(++last_index);
-  if (lacking.empty()) return true;
+  if (end.first != source.position.first) lacking.insert(end.second);
+  for (std::uint64_t index = end.second; index < source.position.second;) lacking.insert(++index);
   const auto entries =
       peers.ask(source.offer, "entries_at", lacking, now() + step_limit + time_to_send(source.bytes))
           .value.value_or(json::array())
@@ -130,7 +134,11 @@ bool catch_up(Table& lagging, std::uint64_t last_index, const Copy& newest, cons
   std::set<std::string> keys;
   for (const auto& [index, entry] : entries) {
     lacking.erase(index);
-    keys.merge(keys_in(entry));
+    if (index > end.second) {
+      keys.merge(keys_in(entry));
+    } else if (Fields(entry).number(entry_term) != end.first) {
+      return false;
+    }
   }
   const std::string prefix = newest.layout.token + "/" + records_folder;
   for (const std::string& whole : keys) {
@@ -169,8 +177,14 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
       // One that stopped before the era opened gives the records that it was to load, or none.
       const bool is_of_its_log = other.position == chosen.position || theirs.layout.revision > 0;
       if (theirs.damaged.empty() && theirs.layout.token == copy.layout.token && is_of_its_log &&
-          catch_up(theirs.table, other.position.second, copy, chosen, peers))
+          catch_up(theirs.table, other.position, copy, chosen, peers))
         copies.push_back(std::move(theirs));
+    }
+    // The others may only have been slow, so one copy is not believed alone until they have failed again.
+    for (const Inventory& other : sealed) {
+      if (copies.size() == 1 && chosen.layout.etcd && can_vote(other, chosen) && other.has_etcd &&
+          !other.doubted)
+        demand(fetch(other), other.offer);
     }
     return copies;
   };

@@ -7,8 +7,9 @@ import ssl
 import struct
 from pathlib import Path
 from collections.abc import Callable
+from typing import Any
 
-from cluster import ClusterTest, Status, wait_until
+from cluster import ClusterTest, Machine, Status, wait_until
 
 
 def without_last_revision(database: bytes) -> bytes:
@@ -138,19 +139,41 @@ class WellFormedDamage(ClusterTest):
             self.write({"job b": str(number)})
         self.assert_outlives(without_last_revision)
 
-    def compact(self, key: str) -> None:
-        """Drops the history before the write of `key`, as etcd would within a minute."""
-        words = Path(f"/proc/{self.machines[0].etcd_pids()[0]}/cmdline").read_text().split("\0")
+    def ask_etcd(self, machine: Machine, path: str, **request: object) -> Any:
+        words = Path(f"/proc/{machine.etcd_pids()[0]}/cmdline").read_text().split("\0")
         flags = dict(word.partition("=")[::2] for word in words)
         context = ssl.create_default_context(cafile=flags["--trusted-ca-file"])
         context.load_cert_chain(flags["--cert-file"], flags["--key-file"])
         etcd = http.client.HTTPSConnection(flags["--listen-client-urls"].removeprefix("https://"), context=context)
         self.addCleanup(etcd.close)
+        etcd.request("POST", path, json.dumps(request))
+        return json.load(etcd.getresponse())
+
+    def compact(self, key: str) -> None:
+        """Drops the history before the write of `key`, as etcd would within a minute."""
         revision = self.machines[0].list(key)["records"][0]["version"] % 2**40
-        etcd.request("POST", "/v3/kv/compaction", json.dumps({"revision": revision, "physical": True}))
-        self.assertEqual(etcd.getresponse().status, 200)
+        self.assertIn("header", self.ask_etcd(self.machines[0], "/v3/kv/compaction", revision=revision, physical=True))
+
+    def change_leader(self) -> None:
+        def status(machine: Machine) -> Any:
+            return self.ask_etcd(machine, "/v3/maintenance/status")["header"]
+
+        def has_changed() -> bool:
+            for machine in self.machines:  # only the leader obeys
+                heir = status(self.machines[self.machines.index(machine) - 1])["member_id"]
+                self.ask_etcd(machine, "/v3/maintenance/transfer-leadership", targetID=heir)
+            return int(status(self.machines[0])["raft_term"]) > term
+
+        term = max(int(status(machine)["raft_term"]) for machine in self.machines)
+        wait_until(has_changed, "etcd has another leader")
 
     def test_an_old_page_in_the_only_database_whose_log_is_the_newest(self) -> None:
+        self.assert_laggards_outvote_an_old_page(lambda: None)
+
+    def test_even_if_that_log_has_seen_an_election(self) -> None:
+        self.assert_laggards_outvote_an_old_page(self.change_leader)
+
+    def assert_laggards_outvote_an_old_page(self, after_backups: Callable[[], None]) -> None:
         for key in ("job a", "job b"):
             self.write({key: "x" * 600})
         self.compact("job b")
@@ -159,6 +182,7 @@ class WellFormedDamage(ClusterTest):
         self.await_in_databases("job c")
         for machine in self.machines[1:]:
             machine.back_up_disk()
+        after_backups()
         self.write({"job 0": None, "job d": "later"})
         self.await_in_databases("job d")
         self.kill_all()
