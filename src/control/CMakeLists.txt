@@ -9,6 +9,6 @@ set_source_files_properties(files.cpp PROPERTIES COMPILE_OPTIONS -O3)
 if(TROTH_SANITIZE MATCHES address)
   target_compile_definitions(troth_control PUBLIC _GLIBCXX_ASSERTIONS)
 endif()
-target_sources(troth_control PRIVATE loop_helpers.cpp restorable.cpp)
+target_sources(troth_control PRIVATE loop_helpers.cpp restorable.cpp thread_group.cpp)
 # sim_keeper links its own in place of these, so each must be an object by itself.
 troth_batch(troth_control EXCEPT "^(caller|loop|restorable).cpp")

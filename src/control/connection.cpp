@@ -14,6 +14,7 @@
 #include <set>
 
 #include "control/addresses.hpp"
+#include "control/thread_group.hpp"
 #include "security/tls.hpp"
 
 namespace troth::keeper {
@@ -502,8 +503,10 @@ Json Connection::call(const std::string& type, Json request, std::string_view at
 }
 
 Json Connection::keep_alive(const std::function<Json()>& work) {
-  std::future<Json> result =
-      std::async(std::launch::async | std::launch::deferred, work);  // on this thread, if there is no other
+  std::packaged_task<Json()> task(work);
+  std::future<Json> result = task.get_future();
+  ThreadGroup other;
+  if (!other.start(std::ref(task))) task();
   while (result.wait_for(Timeout(400)) == std::future_status::timeout) {
     if (!is_stuck_ || !is_stuck_()) send({{"working", true}});
   }

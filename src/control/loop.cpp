@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "control/thread_group.hpp"
 #include "memory/poison.hpp"
 
 namespace troth::keeper {
@@ -83,17 +84,11 @@ void flush_log() {
 }
 
 void in_background(Action work) {
-  auto kept = std::make_unique<Action>(std::move(work));
-  try {
-    std::thread([given = kept.get()] { run_logged(*std::unique_ptr<Action>(given)); }).detach();
-    std::ignore = kept.release();
-  } catch (const std::system_error&) {
-    const std::lock_guard lock(running().mutex);
-    Loop* const loop = running().loop;
-    if (loop == nullptr) throw;
-    loop->after(std::chrono::milliseconds(50),
-                [work = std::move(*kept)]() mutable { in_background(std::move(work)); });
-  }
+  if (give_to_thread(work)) return;
+  const std::lock_guard lock(running().mutex);
+  if (running().loop == nullptr) throw std::system_error(EAGAIN, std::generic_category());
+  running().loop->after(std::chrono::milliseconds(50),
+                        [work = std::move(work)]() mutable { in_background(std::move(work)); });
 }
 
 void sleep_for(Duration time) { std::this_thread::sleep_for(time); }

@@ -1,57 +1,38 @@
-// Short-lived threads that can all be waited for.
+// Short pieces of work that each get a thread, and can all be waited for.
 #pragma once
-
-#include <future>
-#include <list>
-#include <mutex>
 
 #include "control/loop.hpp"
 
 namespace troth::keeper {
 
-// Thread-safe. Its destructor waits for the threads.
+// Runs `work` on a thread that has nothing else to do, and logs what it throws. Returns false, and leaves
+// `work` as it was, if there is none to be had.
+//
+// A thread waits a while for more. To start or end one takes a lock that the whole host shares, and where a
+// hypervisor takes CPUs away, the queue for it can silence a keeper. See journal/ci.md.
+[[nodiscard]] bool give_to_thread(Action& work);
+
+// Thread-safe. Its destructor waits for the work.
 class ThreadGroup {
  public:
-  // Runs `work` on a new thread, and logs what it throws. Returns false if there is no thread to be had, or
-  // the group is closed.
-  bool start(Action work) {
-    const std::lock_guard lock(mutex_);
-    reap();
-    if (closed_) return false;
-    try {
-      threads_.push_back(std::async(std::launch::async, [work = std::move(work)]() mutable {
-        run_logged(std::exchange(work, nullptr));
-      }));
-      return true;
-    } catch (const std::system_error&) {
-      return false;
-    }
-  }
+  ThreadGroup() = default;
+  ~ThreadGroup() { close(); }
+  ThreadGroup(const ThreadGroup&) = delete;
+  ThreadGroup& operator=(const ThreadGroup&) = delete;
+  ThreadGroup(ThreadGroup&&) = delete;
+  ThreadGroup& operator=(ThreadGroup&&) = delete;
 
-  [[nodiscard]] std::size_t running() {
-    const std::lock_guard lock(mutex_);
-    reap();
-    return threads_.size();
-  }
-
+  // As give_to_thread(). It also returns false if the group is closed.
+  bool start(Action work);
+  [[nodiscard]] std::size_t running();
   // Refuses new work, and waits for the rest.
-  void close() {
-    std::list<std::future<void>> last;  // waited for once the lock is released
-    const std::lock_guard lock(mutex_);
-    closed_ = true;
-    last.swap(threads_);
-  }
+  void close();
 
  private:
-  void reap() {
-    std::erase_if(threads_, [](const std::future<void>& thread) {
-      return thread.wait_for(Duration()) == std::future_status::ready;
-    });
-  }
-
   std::mutex mutex_;
+  std::condition_variable ended_;
   // These are guarded by mutex_.
-  std::list<std::future<void>> threads_;
+  std::size_t running_ = 0;
   bool closed_ = false;
 };
 

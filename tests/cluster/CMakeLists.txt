@@ -1,6 +1,7 @@
 troth_test(keeper_test UNSANITIZED SOURCES addresses_test.cpp job_environment_test.cpp policy_test.cpp
            sampler_test.cpp stored_job_test.cpp
            LIBRARIES troth_keeper)
+troth_test(thread_group_test UNSANITIZED SOURCES thread_group_test.cpp LIBRARIES troth_control)
 troth_test(group_plan_test UNSANITIZED SOURCES group_plan_test.cpp LIBRARIES troth_keeper)
 troth_test(deletions_test UNSANITIZED SOURCES deletions_test.cpp LIBRARIES troth_keeper)
 
