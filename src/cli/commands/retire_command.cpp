@@ -13,6 +13,7 @@ using keeper::now;
 namespace {
 
 constexpr std::ptrdiff_t most_witnesses = 2;  // which a keeper tells that it has retired
+constexpr Duration longest_absence = 30s;
 
 struct RetireOptions {
   ClusterAddress where;
@@ -32,7 +33,7 @@ class Retirement {
       stop(note);
     } else if (may_have_crashed(noted, name_stop(note))) {
       keeper::discard(note);
-      throw std::runtime_error(machine_ + " is down; start it, or use troth forget");
+      throw std::runtime_error(is_down());
     }
     drop_host(client_.dir(), machine_);
     // The command may have been given no address but that machine's.
@@ -42,6 +43,8 @@ class Retirement {
   }
 
  private:
+  [[nodiscard]] std::string is_down() const { return machine_ + " is down; start it, or use troth forget"; }
+
   [[nodiscard]] static Names witnesses_among(const Names& noted) {
     return {std::next(noted.begin()), noted.begin() + std::min(std::ssize(noted), 1 + most_witnesses)};
   }
@@ -68,8 +71,13 @@ class Retirement {
 
   // It may have joined anew, elsewhere, since the note was made.
   [[nodiscard]] bool is_running(const Names& noted) const {
-    if (answers(noted.front())) return true;
-    const Json status = Client(client_.dir(), noted).try_call("status", {{"jobs", false}}, 0s);
+    Client client(client_.dir(), noted);
+    return answers(noted.front()) || answers_in(client);
+  }
+
+  // Wherever that cluster says it is.
+  [[nodiscard]] bool answers_in(Client& cluster) const {
+    const Json status = cluster.try_call("status", {{"jobs", false}}, 0s);
     return std::ranges::any_of(status.value("machines", Json::array()), [&](const Json& machine) {
       return machine.at("name") == machine_ && answers(machine.at("address"));
     });
@@ -100,16 +108,22 @@ class Retirement {
 
   // With a `note`, the keeper may have been told to stop, which takes a while.
   void stop(const fs::path& note) {
+    Instant down_since = Instant::max();
     // The coordinator keeps the machine out of use only for as long as it is asked to.
     repeat([&]() -> std::string {
       if (has_stopped(note)) return "";
       try {
         const Json answer = client_.try_call("retire", {{"machine", machine_}, {"others", later_}}, 2s);
+        if (!answer.contains("again")) down_since = Instant::max();
         const std::string waiting = answer.value("again", answer.value("waiting", ""));
         return waiting.empty() ? stop_at(answer.at("address"), note) : waiting;
-      } catch (const std::runtime_error&) {
+      } catch (const std::runtime_error& failure) {
         if (has_stopped(note)) return "";
-        throw;
+        // A busy machine may be given up for a moment, above all by the coordinator that has taken its place.
+        down_since = std::min(down_since, now());
+        if (failure.what() != is_down() || now() > down_since + longest_absence || !answers_in(client_))
+          throw;
+        return "it counts as down, but its keeper answers";
       }
     });
   }

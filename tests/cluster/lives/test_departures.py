@@ -1,7 +1,9 @@
 """However many commands retire machines, they stop one at a time."""
 
+import contextlib
 import os
 import signal
+import subprocess
 from typing import Any
 
 from harness import PROTOCOL, eventually
@@ -48,6 +50,20 @@ class DepartureTest(CallerCase):
         etcd.chmod(0o755)
         self.up(4, "--etcd", etcd)
         self.assert_ready_waits_for_a_replacement()
+
+    def test_a_machine_that_is_given_up_for_a_moment_is_retired_all_the_same(self) -> None:
+        self.up(4)
+        (spare,) = self.addresses().keys() - self.settle()
+        pid = self.machine(spare)["keeper_pid"]
+        os.kill(pid, signal.SIGSTOP)
+        eventually("it is given up", lambda: self.machine(spare)["state"] == "down")
+        command = self.start("retire", "--dir", self.dir, "--connect", self.coordinator(), spare)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(1)  # for the coordinator to refuse it
+        os.kill(pid, signal.SIGCONT)
+        errors = command.communicate()[1]
+        self.assertEqual(command.returncode, 0, errors)
+        self.assertNotIn(spare, self.addresses())
 
     def test_every_member_of_etcd_is_retired_at_once(self) -> None:
         self.retire_holders_at_once()
