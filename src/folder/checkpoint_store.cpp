@@ -224,10 +224,23 @@ void CheckpointStore::add(const std::string& job, const std::string& token,
     // A part that is restored or given again may have a synced index, which an unsynced one must not replace.
     const std::string index = encode_checked(part);
     const fs::path path = index_of(job, part);
-    if (const std::optional<std::string> before = read_if_present(path); before != index)
+    if (const std::optional<std::string> before = read_if_present(path); before != index) {
       before ? replace_whole_file(path, index) : replace_file(path, index);
+      backdate_index(job, part);
+    }
     listed_[job][path] = part;
   }
+}
+
+// A file may have changed since it was hashed, or may yet in this tick of the coarse clock of files. It is
+// then the youngest, so that one counts as changed until it has been read again.
+void CheckpointStore::backdate_index(const std::string& job, const SavedPart& part) const {
+  std::error_code gone;
+  fs::file_time_type youngest = fs::file_time_type::min();
+  for (const auto& [name, bytes] : part.files)
+    youngest = std::max(youngest, fs::last_write_time(files_of(job) / name, gone));
+  if (youngest > fs::file_time_type::min())
+    fs::last_write_time(index_of(job, part), youngest - std::chrono::nanoseconds(1), gone);
 }
 
 void CheckpointStore::begin_sync(const std::string& job, const std::string& name) const {
@@ -315,6 +328,7 @@ std::vector<SavedPart> CheckpointStore::parts_of(const std::string& job, const C
 void CheckpointStore::adopt(const std::string& job, const SavedPart& part, const Resumption& resumption) {
   fs::create_directories(index_of(job, part).parent_path());
   replace_file(index_of(job, part), encode_checked(part));
+  backdate_index(job, part);
   note_committed(job, resumption);
 }
 

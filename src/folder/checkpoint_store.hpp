@@ -144,6 +144,7 @@ class CheckpointStore {
   using Listed = std::map<std::string, SavedPart>;     // by the path of its index
 
   [[nodiscard]] fs::path index_of(const std::string& job, const SavedPart& part) const;
+  void backdate_index(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
   [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool is_of_lost_past(const std::string& job, const SavedPart& part) const;

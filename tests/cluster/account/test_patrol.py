@@ -2,7 +2,6 @@
 
 import pathlib
 import shutil
-import time
 from typing import Callable
 
 from account.test_checkpoints import ChainCase
@@ -11,8 +10,6 @@ from harness import eventually
 
 def overwrite(store: pathlib.Path) -> None:
     file = max(store.glob("files/*"), key=lambda each: each.stat().st_size)
-    # The clock of files is coarse. A write in the tick that made this one would look like decay, and not a write.
-    time.sleep(0.1)
     with file.open("r+b") as stream:
         stream.write(bytes(byte ^ 1 for byte in file.read_bytes()))
 

@@ -69,6 +69,20 @@ class Checkpoints : public InScratchFolder {
   CheckpointStore store{dir / "checkpoints"};
 };
 
+// The clock of files is coarse, so a write just after the index would look the same.
+TEST_F(Checkpoints, AFileThatChangesBetweenItsHashAndItsIndexCountsAsChanged) {
+  store.begin_attempt("job", "first", {});
+  replace_file(store.files_of("job") / "values", "right");
+  std::vector<SavedPart> parts{{.attempt = 1, .epoch = 1, .token = "first", .files = {{"values", 0}}}};
+  store.measure("job", parts);
+  replace_file(store.files_of("job") / "values", "wrong");
+  store.add("job", "first", parts);
+  const Checkpoint cut{1, 1, 1, "first"};
+  ASSERT_EQ(store.parts_of("job", cut).size(), 1U);
+  store.reread("job", cut, Rereading::changed);
+  EXPECT_TRUE(store.parts_of("job", cut).empty());
+}
+
 TEST_F(Checkpoints, AReadErrorDeletesNothing) {
   store.begin_attempt("job", "first", {});
   save(store, "first", 1);
