@@ -18,7 +18,7 @@ Whether an idle worker stands beside a queue is a fact about two machines at one
 | Each machine's shares of time idle and with a queue, multiplied | Not built. Rounds that are half serial would read as half of the idleness beside a queue, where it is none. `judgement_test` has this case. |
 | A wave that asks everyone | Not built. It is answered between tasks, so it is biased, and it adds packets to what it measures. |
 | Counting refused steals | Not built. It ties the report to one stealer. |
-| **Looks at the same wall-clock ticks, added up at the end** | Chosen. It needs no message and nothing on the task path. The listener looks every 4 ms at first, and halves that rate each time that it has 64, or 512 from 34 ms on. With 512 throughout, an idle node woke 280 times a second in a job's first 2 s. A first tick of 17 ms left a job of 0.2 s too few looks. |
+| **Looks at the same wall-clock ticks, added up at the end** | Chosen. It needs no message and nothing on the task path. The listener looks every 4 ms at first, and halves that rate after every 48 looks, or from 34 ms on each time that it has 512. With 512 throughout, an idle node woke 280 times a second in a job's first 2 s. A first tick of 17 ms left a job of 0.2 s too few looks. So did dropping half of every 64, on a busy host, and asking for 12 in place of 25 would have let a true share of 5% draw advice one time in eight. The early looks are now kept, and each counts for the time that it stands for. |
 
 With nothing queued, an idle worker waits for the critical path or for a value. A greedy schedule with free messages has such moments for at most the path's length, so the rest is put down to values.
 That replaced a count of half a round trip for each arrival, which charged a trickle of messages with a serial program's whole idleness.

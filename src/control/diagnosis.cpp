@@ -10,8 +10,7 @@ namespace troth::keeper {
 namespace {
 
 // A shorter run has too few moments to divide its idleness.
-// A young job keeps as few as 32 in each domain, and only those count that nearly all domains have.
-constexpr double least_moments = 12;
+constexpr double least_moments = 25;
 // In a shorter run, the first touch of its memory is much of the CPU time.
 constexpr double settling_seconds = 2;
 // Advice is given where this share of the workers' time is at stake.

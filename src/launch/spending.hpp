@@ -18,6 +18,7 @@ struct Moment {
   static constexpr std::uint32_t no_kind = UINT32_MAX;
 
   std::int64_t tick = 0;
+  std::int64_t stride = 1;  // the ticks that it stands for
   std::uint32_t workers = 0;
   std::uint32_t idle = 0;
   std::uint32_t queued = 0;
@@ -27,7 +28,7 @@ struct Moment {
   std::uint32_t kind = no_kind;         // of a running task
   std::uint32_t queued_kind = no_kind;  // of one in the longest queue
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Moment, tick, workers, idle, queued, tied, held, leaving, kind,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Moment, tick, stride, workers, idle, queued, tied, held, leaving, kind,
                                    queued_kind)
 
 using Moments = std::vector<Moment>;  // by tick
@@ -39,6 +40,7 @@ inline void include(Moments& sum, const Moments& more) {
       sum.insert(same, other);
       continue;
     }
+    same->stride = std::max(same->stride, other.stride);
     if (same->kind == Moment::no_kind) same->kind = other.kind;
     if (other.queued > same->queued) same->queued_kind = other.queued_kind;
     for (const auto count :
@@ -130,6 +132,7 @@ struct Spending {
     std::map<std::string, double> shares;
     std::map<std::string, std::map<std::string, double>> blamed;
     double count = 0;
+    double ticks = 0;
     for (const Moment& moment : moments) {
       if (moment.workers < 0.9 * workers) continue;
       // Each could keep one worker busy, and none has the first claim.
@@ -140,18 +143,22 @@ struct Spending {
       };
       const double queued = kept_by(moment.queued);
       const double dry = std::max(0.0, moment.idle - wanted);
-      shares["leaving"] += kept_by(moment.leaving) / moment.workers;
-      shares["idle"] += moment.idle / static_cast<double>(moment.workers);
-      shares["queued"] += queued / moment.workers;
-      shares["tied"] += queued * moment.tied / std::max(1U, moment.queued) / moment.workers;
-      shares["held"] += kept_by(moment.held) / moment.workers;
-      shares["dry"] += dry > 0 ? 1 : 0;
+      const auto weight = static_cast<double>(moment.stride);
+      const double per_worker = weight / moment.workers;
+      shares["leaving"] += kept_by(moment.leaving) * per_worker;
+      shares["idle"] += moment.idle * per_worker;
+      shares["queued"] += queued * per_worker;
+      shares["tied"] += queued * moment.tied / std::max(1U, moment.queued) * per_worker;
+      shares["held"] += kept_by(moment.held) * per_worker;
+      shares["dry"] += dry > 0 ? weight : 0;
       ++count;
-      if (names.contains(moment.queued_kind)) blamed["most_queued"][names.at(moment.queued_kind)] += queued;
-      if (names.contains(moment.kind)) blamed["while_dry"][names.at(moment.kind)] += dry;
+      ticks += weight;
+      if (names.contains(moment.queued_kind))
+        blamed["most_queued"][names.at(moment.queued_kind)] += queued * weight;
+      if (names.contains(moment.kind)) blamed["while_dry"][names.at(moment.kind)] += dry * weight;
     }
     nlohmann::json means{{"moments", count}};
-    for (const auto& [key, sum] : shares) means[key] = sum / count;
+    for (const auto& [key, sum] : shares) means[key] = sum / ticks;
     for (const auto& [key, weights] : blamed) {
       const auto most = std::ranges::max_element(weights, {}, [](const auto& each) { return each.second; });
       if (most->second > 0) means[key] = most->first;

@@ -6,9 +6,9 @@ namespace {
 // No round number, or it could keep step with a program that sleeps.
 constexpr Duration tick_length(std::int64_t{1} << 22);
 constexpr std::size_t most_moments = 512;
-// Each look wakes an idle node, so it keeps fewer until it has slowed to this stride.
+// Each look wakes an idle node, so it soon slows to this stride, and keeps what it has seen on the way.
 constexpr std::int64_t restful_stride = 8;
-constexpr std::size_t most_hasty_moments = 64;
+constexpr std::size_t looks_at_a_hasty_stride = 48;
 
 Duration wall_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
@@ -21,10 +21,13 @@ Duration Sampler::tend() {
   if (tick == next_tick_ && (moments_.empty() || moments_.back().tick < tick)) {
     moments_.push_back(look());
     moments_.back().tick = tick;
+    moments_.back().stride = stride_;
+    if (stride_ < restful_stride && moments_.size() % looks_at_a_hasty_stride == 0) stride_ *= 2;
   }
-  if (moments_.size() == (stride_ < restful_stride ? most_hasty_moments : most_moments)) {
+  if (moments_.size() == most_moments) {
     stride_ *= 2;
     std::erase_if(moments_, [&](const launch::Moment& moment) { return moment.tick % stride_ != 0; });
+    for (launch::Moment& moment : moments_) moment.stride = stride_;
   }
   next_tick_ = (tick / stride_ + 1) * stride_;
   return next_tick_ * tick_length - time;

@@ -1,4 +1,4 @@
-// Takes a domain's Moments. It keeps a few hundred, evenly spaced, so it looks less often as a job goes on.
+// Takes a domain's Moments. It keeps a few hundred at most, so it looks less often as a job goes on.
 #pragma once
 
 #include <bit>

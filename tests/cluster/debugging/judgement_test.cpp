@@ -56,6 +56,12 @@ TEST(Efficiency, IdlenessIsBesideAQueueOnlyIfBothCameAtOnce) {
   EXPECT_DOUBLE_EQ(judged(seen_in({{.queued = 100, .leaving = 100}}, {idle}))["time"]["values"], 25);
 }
 
+TEST(Efficiency, AMomentCountsForAsLongAsItStands) {
+  const Json seen = seen_in({{.idle = 5}, {.stride = 2}}, {{.idle = 5}, {.stride = 4}})["idleness"];
+  EXPECT_DOUBLE_EQ(seen["idle"], 0.2);
+  EXPECT_EQ(seen["moments"], 100);
+}
+
 TEST(Efficiency, TheCriticalPathExplainsNoMoreIdlenessThanItLasts) {
   Json figures = seen_in({{.kind = 7}}, {{.idle = 5}});
   figures["path_seconds"] = 2;
