@@ -28,6 +28,18 @@ class OutlookTest(ClusterTest):
         self.troth("cancel", earlier)
         self.assertGreater(self.first_outlook("stormy")[1]["seconds_between_losses"], 0)
 
+    def test_a_job_still_hears_of_its_own_losses_from_a_new_coordinator(self) -> None:
+        self.up(5)
+        job, _ = self.first_outlook("outlooks")
+        for attempt, choose in enumerate((set.difference, set.intersection), start=2):
+            eventually("the catalog is whole", lambda: not self.status()["catalog"]["healing"])
+            status = self.status()
+            up = {machine["name"] for machine in status["machines"] if machine["state"] == "up"}
+            self.kill_machines(max(choose(up, {status["coordinator"]})))
+            self.await_checkpoint(job, attempt)
+        outlook = json.loads((self.scratch / "outlooks").read_text().splitlines()[-1])
+        self.assertGreater(outlook["seconds_between_losses"], 0)
+
 
 if __name__ == "__main__":
     unittest.main()
