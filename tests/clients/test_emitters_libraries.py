@@ -42,7 +42,7 @@ class EmittersLibrariesTest(ResumingCase):
         job = self.script(f"@{self.library}", "go", "late=1")
         eventually("it has emitted", lambda: self.job(job)["emitted_files"])
         self.install("coarse")
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.tell(job, "go", "")
         report = self.wait(job, "failed")
         self.assertIn(CONFLICT, report["error"])

@@ -165,6 +165,10 @@ class ClusterTest(unittest.TestCase):
     def machine(self, name: str) -> Any:
         return next(each for each in self.status()["machines"] if each["name"] == name)
 
+    def node_pid(self, machine: str, index: int = 0) -> int:
+        """Waits, since a machine that stood still may have cost the job a restart."""
+        return int(eventually(f"{machine} runs a node", lambda: self.machine(machine)["node_pids"][index]))
+
     def folder(self, machine: str) -> pathlib.Path:
         return self.dir / "machines" / machine
 

@@ -118,7 +118,7 @@ class PassingFaultTest(ClusterTest):
         absences = [self.scratch / f"no-m{number}" for number in range(4)]  # see scripted_node.py
         for absence in absences:
             absence.touch()
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         eventually("all have been tried", lambda: self.job(job)["attempts"] > 8 or self.job(job)["error"])
         for absence in absences:
             absence.unlink()
@@ -133,7 +133,7 @@ class PassingFaultTest(ClusterTest):
         absences = [self.scratch / name for name in ("no-m0", "no-m1", "no-m2", "stuck-m3")]
         for absence in absences:
             absence.touch()
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         eventually("only m3 is left", lambda: "has not yet called troth::run" in self.job(job)["waiting"])
         for machine in machines:
             absences[machine].unlink()
@@ -153,7 +153,7 @@ class PassingFaultTest(ClusterTest):
         absences = [self.scratch / f"no-m{number}" for number in range(3)]
         for absence in absences:
             absence.touch()
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         eventually("all have been tried", lambda: self.job(job)["attempts"] > 6)
         for absence in absences[1:]:
             absence.unlink()
@@ -214,7 +214,7 @@ class MemoryTest(ClusterTest):
         self.up(2)
         job = self.submit_held("--fits-only-from-root")
         self.await_checkpoint(job)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         self.await_checkpoint(job, attempt=3)
         self.release()
         self.assertEqual(self.wait(job)["restored_tasks"], 0)

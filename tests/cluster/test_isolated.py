@@ -219,7 +219,7 @@ class HalfBrokenTest(IsolatedCase):
         _, job = self.begin("--say", "x" * 2000)  # so that its order needs a full packet
         victim = self.bystanders()[-1]
         self.drop(victim, "meta length > 1400")
-        os.kill(self.machine(self.bystanders()[0])["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid(self.bystanders()[0]), signal.SIGKILL)
         self.assert_left_out(victim, job)
 
     def test_a_coordinator_whose_disk_hangs_resigns(self) -> None:

@@ -12,7 +12,7 @@ class RealJobTest(ClusterTest):
         self.troth("up", "--nodes", 2, "--workers", 1)
         job = self.submit_hlu()
         self.await_checkpoint(job)
-        os.kill(self.machine("m0")["node_pids"][1], signal.SIGKILL)
+        os.kill(self.node_pid("m0", 1), signal.SIGKILL)
         report = self.assert_hlu_resumed(job)
         self.assertLess(report["tasks_rerun"], report["tasks"])
         self.assertGreater(report["peak_bytes"], report["peak_heap_bytes"] // 2)

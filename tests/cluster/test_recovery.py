@@ -30,13 +30,13 @@ class RecoveryCase(ClusterTest):
 class NodeFaultTest(RecoveryCase):
     def test_killed_node(self) -> None:
         job = self.begin(1)
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.await_checkpoint(job, attempt=2)
         self.assert_resumed(job)
 
     def test_stopped_node(self) -> None:
         job = self.begin(2)
-        pid = self.machine("m1")["node_pids"][0]
+        pid = self.node_pid("m1")
         os.kill(pid, signal.SIGSTOP)
         self.await_checkpoint(job, attempt=2)
         self.assertNotIn(pid, self.processes())
@@ -54,7 +54,7 @@ class NodeFaultTest(RecoveryCase):
         self.assertEqual((report["attempts"], report["machines"]), (2, 2))
 
     def corrupt_and_restart(self, job: str, *machines: str) -> None:
-        node = self.machine("m0")["node_pids"][0]
+        node = self.node_pid("m0")
         for machine in machines:
             with open(self.folder(machine) / "checkpoints" / job / "files/a1-d1.values", "r+b") as values:
                 values.write(b"damage")
@@ -63,13 +63,13 @@ class NodeFaultTest(RecoveryCase):
 
     def test_a_corrupt_checkpoint_file_falls_back_to_its_other_copy(self) -> None:
         job = self.begin(2)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGSTOP)  # so that it cannot checksum the damage
+        os.kill(self.node_pid("m1"), signal.SIGSTOP)  # so that it cannot checksum the damage
         self.corrupt_and_restart(job, "m1")
         self.assert_resumed(job)
 
     def test_a_one_machine_job_moves_to_its_sound_copy(self) -> None:
         job = self.begin(2, "--machines", 1)
-        node = self.machine("m0")["node_pids"][0]
+        node = self.node_pid("m0")
         os.kill(node, signal.SIGSTOP)
         (self.folder("m0") / "checkpoints" / job / "files/a1-d0.values").unlink()
         os.kill(node, signal.SIGKILL)
@@ -78,7 +78,7 @@ class NodeFaultTest(RecoveryCase):
 
     def test_two_corrupt_copies_fall_back_to_the_root(self) -> None:
         job = self.begin(2)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGSTOP)
+        os.kill(self.node_pid("m1"), signal.SIGSTOP)
         self.corrupt_and_restart(job, "m0", "m1")
         self.release()
         report = self.wait(job)

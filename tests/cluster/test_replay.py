@@ -18,7 +18,7 @@ class ReplayTest(ClusterTest):
         self.environment["TROTH_CHECKPOINT_MS"] = "100"
 
     def kill_node(self, machine: str) -> None:
-        os.kill(self.machine(machine)["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid(machine), signal.SIGKILL)
 
     def test_a_long_replay_costs_no_further_attempt(self) -> None:
         delay = pathlib.Path(f"{self.release_file}.delay")

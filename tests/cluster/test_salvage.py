@@ -57,7 +57,7 @@ class SalvageTest(ClusterTest):
         (salvaged,) = [part for part in parts if part["base_epoch"]]
         manifest = store / "files" / salvaged["manifest"]
         manifest.write_bytes(bytes(manifest.stat().st_size))
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         self.await_attempt(4)
         self.release()
         report = self.wait(JOB)
@@ -67,7 +67,7 @@ class SalvageTest(ClusterTest):
 
     def test_a_job_is_deleted_and_its_id_used_again_during_a_salvage(self) -> None:
         self.work_past_a_checkpoint()
-        os.kill(self.machine("m1")["node_pids"][1], signal.SIGSTOP)  # its machine's salvage cannot drain
+        os.kill(self.node_pid("m1", 1), signal.SIGSTOP)  # its machine's salvage cannot drain
         self.kill_machines("m3")
         eventually("the attempt is over", lambda: self.job(JOB).get("attempts", 0) > 1)
         self.troth("cancel", JOB)

@@ -191,7 +191,7 @@ class ProcessTest(ShellTest):
         self.troth("up", "--machines", 1, "--nodes", 2, "--workers", 1)
         job = self.troth("submit", "--", GUEST.parent / "seeded_guest", self.scratch, "word", "1").strip()
         eventually("both nodes run", lambda: len(self.machine("m0")["node_pids"]) == 2)
-        os.kill(self.machine("m0")["node_pids"][1], signal.SIGKILL)
+        os.kill(self.node_pid("m0", 1), signal.SIGKILL)
         eventually("it starts again", lambda: self.job(job)["attempts"] > 1)
         self.release()
         self.assertIn("was killed", self.wait(job)["history"][0]["ended_because"])

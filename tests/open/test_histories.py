@@ -32,7 +32,7 @@ class HistoryTest(ClusterTest):
         eventually("it has passed them on", self.release_file.with_name(f"{self.release_file.name}.full").exists)
         self.await_checkpoint(job)
         self.await_checkpoint(job)
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.await_checkpoint(job, 2)
         self.release()
         self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")

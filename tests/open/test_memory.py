@@ -24,7 +24,7 @@ class MemoryTest(ClusterTest):
         self.troth("up", "--nodes", 1, "--workers", 1)
         job = self.troth("submit", "--", PROGRAM, "padding", self.release_file).strip()
         eventually("five checkpoints", lambda: self.job(job)["checkpoints"] >= 5)
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.await_checkpoint(job, 2)
         self.release()
         self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")

@@ -32,7 +32,7 @@ class StrainTest(BugTest):
 
     def assert_is_restored(self, case: str) -> None:
         self.save(job := self.reach_gate(case))
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         eventually("it starts again", lambda: self.job(job)["attempts"] > 1)
         (self.scratch / "gate").touch()
         self.assertGreater(self.wait(job)["restored_tasks"], 0, "it started again from its root")

@@ -68,7 +68,7 @@ class LossTest(EventTest):
     def test_the_cost_of_a_loss_outlasts_later_jobs(self) -> None:
         self.watch(1)
         self.await_checkpoint(job := self.submit_held())
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.await_event("running again")
         self.release()
         for _ in range(22):
@@ -107,7 +107,7 @@ class OutageTest(EventTest):
         self.environment["TROTH_CHECKPOINT_MS"] = "500"
         self.watch(3)
         self.await_checkpoint(self.sweep(prepare=ENDLESS))
-        node = self.machine(self.status()["coordinator"])["node_pids"][0]
+        node = self.node_pid(self.status()["coordinator"])
         with self.majority_stopped():
             time.sleep(20)
             os.kill(node, signal.SIGKILL)  # or the attempt might outlast it
@@ -147,7 +147,7 @@ class GroupTest(EventTest):
 
     def test_a_killed_node_has_its_cause_and_a_mark(self) -> None:
         self.start_groups(3, steps=ENDLESS)
-        os.kill(self.machine("m2")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m2"), signal.SIGKILL)
         self.await_text("#events .stop", "1 group stopped", "m2")
         self.await_event("1 group running again after .*, and the job goes on with")
         self.keep_picture("killed-node")

@@ -101,7 +101,7 @@ class WhyTest(PatientTest):
         job = self.admit("restored", 0)
         self.why_once(job, "These wait for each other")
         self.await_checkpoint(job)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         text = self.why_once(job, "attempt 2", "These wait for each other")
         self.assertEqual(text.count("held by patient_setter"), 2, text)
 

@@ -105,7 +105,7 @@ class ColdValuesTest(ClusterTest):
         job = self.hoard(2, 192)
         files = self.folder("m1").rglob("00010001-*.data")
         rot(max(files, key=lambda file: file.stat().st_size if file.exists() else 0))
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.await_checkpoint(job, 2)
         self.assertGreater(self.assert_right(job, 192)["restored_tasks"], 192 * 9)
 

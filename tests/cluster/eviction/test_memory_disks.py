@@ -55,7 +55,7 @@ class MemoryDiskTest(ClusterTest):
         job = self.hoard(2, 64, self.release_file)
         self.await_checkpoint(job)
         self.await_checkpoint(job)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         self.await_checkpoint(job, 2)
         self.assertEqual(list(self.files.rglob("*.spill")), [])
         self.release()

@@ -52,7 +52,7 @@ class StallTest(IsolatedCase):
 
     def test_a_connection_that_is_lost_in_silence_is_replaced(self) -> None:
         self.begin(2)  # so that there is no way round
-        pid = self.machine("m0")["node_pids"][0]
+        pid = self.node_pid("m0")
         sockets = self.inside("m0", "ss", "-Htnp", "state", "established")
         pairs = re.findall(rf":(\d+) +{self.host('m1')}:(\d+) .*pid={pid},", sockets)
         self.assertTrue(pairs, sockets)
@@ -98,7 +98,7 @@ class StallTest(IsolatedCase):
         self.await_checkpoint(job)
         victim = self.bystanders()[0]
         for name in self.names:
-            pid = self.machine(name)["node_pids"][0]
+            pid = self.node_pid(name)
             (port,) = re.findall(rf":(\d+) .*pid={pid},", self.inside(name, "ss", "-Htlnp"))
             for caller in set(self.names) - {name} if name == victim else [victim]:
                 self.drop(caller, name, f"tcp dport {port}")

@@ -37,7 +37,7 @@ class LongTaskTest(LaggardTest):
         before = [self.runs(task) for task in brief]
         self.kill_machines("m3")
         self.await_saved(long, 2)
-        os.kill(self.machine("m2")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m2"), signal.SIGKILL)
         self.await_saved(long, 3)
         self.release()
         report = self.wait(JOB)

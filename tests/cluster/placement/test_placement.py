@@ -154,7 +154,7 @@ class RetiringTest(SizeCase):
         (self.scratch / "pause").mkdir()
         with self.start("retire", "--dir", self.dir, "--timeout", 80, "m0") as retiring:
             eventually("it is retiring", lambda: self.machine("m0")["retiring"])
-            os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+            os.kill(self.node_pid("m0"), signal.SIGKILL)
             killed: set[int] = set()
             while len(killed) < 3:
                 pid = eventually("it runs on m1", lambda: set(self.machine("m1")["node_pids"]) - killed).pop()

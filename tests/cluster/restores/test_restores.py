@@ -39,7 +39,7 @@ class CrowdTest(ClusterTest):
         return report
 
     def resumed_after_a_kill(self, job: str, result: int) -> Any:
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         return self.resumed(job, result)
 
 
@@ -145,13 +145,13 @@ class TableTest(CrowdTest):
         self.kill_machines("m0")
         self.await_checkpoint(job, 2)
         self.await_checkpoint(job, 2)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         self.resumed(job, 9, attempts=3)
 
     def test_the_first_part_of_a_restored_block_does_not_take_its_name(self) -> None:
         self.up(3, "--memory", "256M")
         job = self.saved_at_its_fullest("part_of_a_block", 3)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         self.await_checkpoint(job, 2)
         pathlib.Path(f"{self.release_file}.first").mkdir()
         eventually("the parts are sent", pathlib.Path(f"{self.release_file}.sent").exists)
@@ -184,7 +184,7 @@ class BackupTest(CrowdTest):
         if renames:
             for old, manifest in itertools.product(backup.glob("*.manifest"), files.glob("*.manifest")):
                 shutil.copyfile(old, manifest)
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.release()
         return self.wait(job)
 

@@ -68,7 +68,7 @@ class SmallDiskTest(CrowdTest):
         eventually("it has awaited all again", full.exists)
         self.await_checkpoint(job)
         self.await_checkpoint(job)
-        os.kill(self.machine("m0")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m0"), signal.SIGKILL)
         self.assertGreater(self.resumed(job, 200, attempts=3)["restored_tasks"], 200)
 
     def test_a_job_does_not_go_back_for_a_history_that_would_be_refused_again(self) -> None:

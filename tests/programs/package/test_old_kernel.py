@@ -17,7 +17,7 @@ class OldKernelTest(ClusterTest):
         self.up(3)
         job = self.submit_held()
         self.await_checkpoint(job)
-        os.kill(self.machine("m1")["node_pids"][0], signal.SIGKILL)
+        os.kill(self.node_pid("m1"), signal.SIGKILL)
         self.await_checkpoint(job, attempt=2)
         self.release()
         self.assertGreater(self.wait(job)["restored_tasks"], 0)
