@@ -26,8 +26,8 @@ endif()
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/troth)
 install(EXPORT troth NAMESPACE troth:: FILE troth-targets.cmake DESTINATION ${package_folder})
 write_basic_package_version_file(troth-config-version.cmake COMPATIBILITY SameMajorVersion)
-install(FILES cmake/troth-config.cmake cmake/openssl.cmake ${PROJECT_BINARY_DIR}/troth-config-version.cmake
-        DESTINATION ${package_folder})
+install(FILES cmake/troth-config.cmake cmake/openssl.cmake cmake/fortran.cmake
+              ${PROJECT_BINARY_DIR}/troth-config-version.cmake DESTINATION ${package_folder})
 
 # The pkg-config file finds the prefix from its own place, so an installation can be moved.
 list(TRANSFORM troth_archives PREPEND -l OUTPUT_VARIABLE pc_libraries)
@@ -41,13 +41,20 @@ if(NOT OPENSSL_CRYPTO_LIBRARY MATCHES "\\.a$")
 endif()
 list(JOIN pc_libraries " " pc_libraries)
 file(RELATIVE_PATH pc_includes ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
-file(GENERATE OUTPUT troth.pc CONTENT "Name: troth
+function(troth_install_pc name compile_flags link_flags)
+  file(GENERATE OUTPUT ${name}.pc CONTENT "module=\${pcfiledir}/${pc_includes}/troth/troth.F90
+Name: ${name}
 Description: ${PROJECT_DESCRIPTION}
 Version: ${PROJECT_VERSION}
-Cflags: -I\${pcfiledir}/${pc_includes} -I${Boost_INCLUDE_DIR} -std=c++20 -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_COMPILE_OPTIONS>, >
-Libs: -L\${pcfiledir}/.. ${pc_libraries} -pthread -ldl -lrt $<JOIN:$<TARGET_PROPERTY:troth,INTERFACE_LINK_OPTIONS>, >
+Cflags: -I\${pcfiledir}/${pc_includes} ${compile_flags} -pthread $<JOIN:$<TARGET_PROPERTY:troth_flags,INTERFACE_COMPILE_OPTIONS>, >
+Libs: -L\${pcfiledir}/.. ${pc_libraries} ${link_flags} -pthread -ldl -lrt $<JOIN:$<TARGET_PROPERTY:troth,INTERFACE_LINK_OPTIONS>, >
 ")
-install(FILES ${PROJECT_BINARY_DIR}/troth.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+  install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endfunction()
+troth_install_pc(troth "-I${Boost_INCLUDE_DIR} -std=c++20" "")
+troth_install_pc(troth-c "" "-l:libstdc++.a -lm")
+# -static-libquadmath is new in GCC 13.
+troth_install_pc(troth-fortran -frecursive "-l:libstdc++.a -static-libgfortran -l:libgfortran.a -l:libquadmath.a -lm")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Troth project")

@@ -1,6 +1,9 @@
 // Heat in a rod, as an ordinary time loop. main() decides when to stop, and the strips stay on the cluster.
+//
+//   time_loop [STEPS at most]
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
 #include <troth/driver.hpp>
 #include <vector>
 
@@ -37,14 +40,13 @@ int main(int argc, char** argv) {
   std::vector<troth::remote<Strip>> rod(strips);
   for (int k = 0; k < strips; ++k) rod[k] = cluster.call<build>(k);
 
-  int steps = 0;
-  double rough = 0;
-  while ((rough = cluster.call<roughness>(rod).get()) > 0.01) {
-    for (const int end = steps + 10; steps < end; ++steps) {
-      const std::vector old = rod;
-      for (int k = 0; k < strips; ++k)
-        rod[k] = cluster.call<step>(old[(k + strips - 1) % strips], old[k], old[(k + 1) % strips], 0.25);
-    }
+  const int most_steps = argc > 1 ? std::atoi(argv[1]) : 150;
+  for (int steps = 1; steps <= most_steps; ++steps) {
+    const std::vector old = rod;
+    for (int k = 0; k < strips; ++k)
+      rod[k] = cluster.call<step>(old[(k + strips - 1) % strips], old[k], old[(k + 1) % strips], 0.25);
+    const double rough = cluster.call<roughness>(rod).get();
+    std::printf("step %4d has roughness %.16E\n", steps, rough);
+    if (rough < 1e-6) break;
   }
-  std::printf("%d steps, roughness %.17g\n", steps, rough);
 }

@@ -88,4 +88,4 @@ It also made 58,000 gets and 700 emits through 58 faults of 17 kinds, and all we
 
 ## Left out
 
-Groups decide who can read a result while the job is quiet, and a driver can add a reader at any time. So its job has none. The C API, Fortran and the checking mode are not built. `detail/driver_calls.hpp` knows no type, so that they can use it.
+Groups decide who can read a result while the job is quiet, and a driver can add a reader at any time. So its job has none.

@@ -23,6 +23,8 @@ add_library(troth::troth ALIAS troth)
 troth_batch(troth EXCEPT /guest/|/crash.cpp)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_start troth_rma troth_memory)
+# gfortran would make large local arrays static, and workers would overwrite each other's.
+target_compile_options(troth INTERFACE $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive>)
 # See guest/own_threads.cpp, guest/wrapped_calls.cpp and start.cpp.
 set(wrapped pthread_create _ZNSt8ios_base15sync_with_stdioEb __libc_start_main)
 list(TRANSFORM wrapped PREPEND -Wl,--wrap=)

@@ -58,9 +58,6 @@ class Driver final : public Outside {
   explicit Driver(std::vector<std::string> command) : command_(std::move(command)) {}
 
   Parcel* new_parcel(const detail::ParcelShape& shape) override { return new_own_parcel(shape); }
-  void note_padded(Bytes part, const void* elements, std::size_t bytes, detail::Digester digest) override {
-    note_own_padding(part, elements, bytes, digest);
-  }
   void release(Cell& cell) override;
 
   Cell* call(std::uint32_t kind, detail::OwnedParcel arguments, const hints& wishes, Site site);

@@ -1,20 +1,10 @@
 #include "runtime/driver/own_parcels.hpp"
 
-#include <xxhash.h>
-
 #include <memory>
 
+#include "runtime/task/fingerprint.hpp"
+
 namespace troth {
-namespace {
-
-struct PaddedPart {
-  runtime::Bytes part;
-  std::uint64_t digest;
-};
-thread_local std::vector<PaddedPart>* padded_parts = nullptr;
-
-}  // namespace
-
 namespace runtime {
 
 Parcel* new_own_parcel(const detail::ParcelShape& shape) {
@@ -44,15 +34,8 @@ Parcel* new_own_parcel_with_buffers(const detail::ParcelShape& shape, std::span<
   return parcel.release();
 }
 
-void note_own_padding(Bytes part, const void* elements, std::size_t bytes, detail::Digester digest) {
-  if (padded_parts != nullptr) padded_parts->push_back({part, digest(elements, bytes)});
-}
-
 std::uint64_t fingerprint_of(Parcel& value, detail::Fingerprinter fingerprinter) {
-  if (fingerprinter != nullptr && !value.failed) return fingerprinter(value);
-  std::uint64_t hash = value.failed ? 1 : 0;
-  visit_bytes(value, [&](Bytes bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); });
-  return hash;
+  return fingerprinter != nullptr && !value.failed ? fingerprinter(value) : PaddedParts().fingerprint(value);
 }
 
 }  // namespace runtime
@@ -68,18 +51,8 @@ void detail::ParcelRelease::operator()(Parcel* parcel) const noexcept {
 }
 
 std::uint64_t detail::fingerprint_without_padding(Parcel& value, Parcel* (*encode_again)(Parcel&)) {
-  std::vector<PaddedPart> parts;
-  const std::shared_ptr<void> noting(padded_parts = &parts, [](void*) { padded_parts = nullptr; });
-  const OwnedParcel again(encode_again(value));
-  std::uint64_t hash = 0;
-  for (const auto& [part, digest] : parts) {
-    hash = XXH3_64bits_withSeed(&digest, sizeof digest, hash);
-    // It is a stretch of the body, or else an entry in the table of buffers.
-    auto* const first = const_cast<std::byte*>(part.data());  // NOLINT(*-const-cast)
-    first >= again->body ? void(std::fill_n(first, part.size(), std::byte{0}))
-                         : void(reinterpret_cast<Slice*>(first)->size = 0);
-  }
-  return hash ^ runtime::fingerprint_of(*again, nullptr);
+  const runtime::PaddedParts padding;
+  return padding.fingerprint(*OwnedParcel(encode_again(value)));
 }
 
 }  // namespace troth

@@ -10,8 +10,6 @@ namespace troth::runtime {
 Parcel* new_own_parcel(const detail::ParcelShape& shape);
 // For a Wire.
 Parcel* new_own_parcel_with_buffers(const detail::ParcelShape& shape, std::span<const std::uint64_t> sizes);
-// As detail::note_padded().
-void note_own_padding(Bytes part, const void* elements, std::size_t bytes, detail::Digester digest);
 [[nodiscard]] std::uint64_t fingerprint_of(Parcel& value, detail::Fingerprinter fingerprinter);
 
 }  // namespace troth::runtime

@@ -117,6 +117,14 @@ struct Change {
 
 }  // namespace
 
+bool is_imported(std::string_view prefix) {
+  bool is_found = false;
+  each_file([&](const LoadedFile& file) {
+    file.each_import([&](std::string_view name, std::uintptr_t&) { is_found |= name.starts_with(prefix); });
+  });
+  return is_found;
+}
+
 // The program comes first. A static one may have opened the shared C library too, as for iconv().
 bool is_wholly_static() {
   const auto look = [](dl_phdr_info* file, std::size_t, void*) {

@@ -11,6 +11,9 @@ namespace troth::runtime {
 // else is left alone. Requires: no other thread is opening a library.
 void redirect_calls(void* (*choose)(std::string_view name, void* function));
 
+// Whether any loaded file calls a function of another whose name begins so.
+[[nodiscard]] bool is_imported(std::string_view prefix);
+
 // Such a program has no imports to redirect.
 [[nodiscard]] bool is_wholly_static();
 // For such a program. The function is lost, even to the C library. Requires: no thread is inside it.

@@ -21,6 +21,7 @@
 
 #include "base/environment.hpp"
 #include "launch/launch.hpp"
+#include "runtime/guest/imports.hpp"
 #include "runtime/guest/library_requests.hpp"
 #include "runtime/guest/loaded_files.hpp"
 #include "runtime/guest/processor.hpp"
@@ -183,9 +184,10 @@ bool has_fixed_kernels(const std::filesystem::path& path) {
 
 // OpenBLAS names its kernels, and a user can pin them. What another library chooses cannot be seen.
 bool is_part_of_openblas(std::string_view name) {
+  // It brings gfortran's library, whose MATMUL chooses kernels too.
   return openblas_get_corename != nullptr &&
-         is_one_of(name, {"libopenblas", "libblas.", "libblas64.", "libcblas", "liblapack", "libtmglib",
-                          "libgfortran"});
+         (is_one_of(name, {"libopenblas", "libblas.", "libblas64.", "libcblas", "liblapack", "libtmglib"}) ||
+          (name.starts_with("libgfortran") && !is_imported("_gfortran_matmul_")));
 }
 
 // What the C library and OpenSSL open for names and ciphers, and what that needs in turn. Their

@@ -30,6 +30,7 @@
 #include "runtime/node/starting.hpp"
 #include "runtime/store/memory_disk.hpp"
 #include "runtime/store/scratch_disk.hpp"
+#include "runtime/task/checking.hpp"
 #include "runtime/task/outside.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
@@ -323,6 +324,7 @@ int troth::detail::run_job(int argc, char** argv, Entry entry) {
     runtime::keeper_fd = launch.control_fd;
     const runtime::Processes processes(launch);
     runtime::fit_process_limits(launch);
+    if (const auto count = runtime::setting("TROTH_CHECK", UINT32_MAX)) runtime::check_one_task_in(*count);
     // It notes which file the standard input is, so it comes before that is taken.
     const runtime::Attempt attempt = runtime::attempt_of(launch, {argv + 1, argv + argc}, entry);
     runtime::take_standard_input(launch);

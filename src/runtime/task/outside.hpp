@@ -8,8 +8,6 @@ namespace troth::runtime {
 class Outside {
  public:
   virtual detail::Parcel* new_parcel(const detail::ParcelShape& shape) = 0;
-  virtual void note_padded(std::span<const std::byte> part, const void* elements, std::size_t bytes,
-                           detail::Digester digest) = 0;
   virtual void release(detail::Cell& cell) = 0;
 
  protected:

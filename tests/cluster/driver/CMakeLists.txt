@@ -13,3 +13,11 @@ set_target_properties(bookkeeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 troth_cluster_test(driver_Past -m unittest -v test_records.PastTest)
 troth_cluster_test(driver_Record -m unittest -v test_records.RecordTest)
 troth_run_rarely(driver_Record)
+
+add_executable(checked checked.cpp)
+target_link_libraries(checked PRIVATE troth::troth)
+set_target_properties(checked PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+troth_cluster_test(driver_Languages -m unittest -v test_languages.LanguagesTest)
+foreach(example IN ITEMS cpp fortran mpi)
+  troth_cluster_test(driver_example_${example} -m unittest -v test_languages.ExamplesTest.test_${example})
+endforeach()

@@ -5,6 +5,7 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cp -r tests/programs/package/project "$scratch"
 cp examples/{fib,kriging,time_loop,mpi_driver}.cpp "$scratch/project"
+cp examples/{fib.c,time_loop.f90} "$scratch/project/foreign"
 
 # expect_result RESULT TROTH_COMMAND MACHINES PROGRAM [ARGUMENT...]
 expect_result() {
@@ -36,12 +37,24 @@ from_prefix() {
 drive_examples() (
   cd "$scratch/$1" || exit
   cmake --build . --target time_loop mpi_driver
+  cmake -G Ninja -S ../project/foreign -B foreign -DCMAKE_PREFIX_PATH="$2" -DCMAKE_BUILD_TYPE=Release --log-level=WARNING
+  cmake --build foreign --verbose | grep -- '-frecursive .*time_loop.f90' >/dev/null
+  export PKG_CONFIG_PATH=$2/lib/pkgconfig
+  local flags program
+  read -ra flags < <(pkg-config --cflags --libs troth-c)
+  cc ../project/foreign/fib.c "${flags[@]}" -o bin/c_fib
+  read -ra flags < <(pkg-config --cflags --libs troth-fortran)
+  [[ ${flags[*]} == *-frecursive* ]]
+  gfortran -O2 "$(pkg-config --variable=module troth-fortran)" ../project/foreign/time_loop.f90 "${flags[@]}" -o bin/loop
   local cluster=("$2/bin/troth" drive --machines 4 --nodes 1 --workers 1 --)
   local mpi=(mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl "self,vader" --mca oob_tcp_if_include lo -n 3)
   for start in "" "${cluster[*]}"; do
     read -ra start <<<"$start"
-    [[ $("${start[@]}" ./time_loop) == "150 steps, roughness 0.0098798069554812962" ]]
-    [[ $("${start[@]}" "${mpi[@]}" ./mpi_driver) == 4261367 ]]
+    for program in ./time_loop bin/cmake_loop bin/loop; do
+      [[ $("${start[@]}" $program) == *"step  150 has roughness 9.8798069554812962E-03" ]]
+    done
+    for program in bin/cmake_fib bin/c_fib; do [[ $("${start[@]}" $program 15) == 610 ]]; done
+    [[ $("${start[@]}" "${mpi[@]}" ./mpi_driver) == *"turn    3 of 3 ranks takes 354720 steps" ]]
   done
   echo "$1: the drivers built and ran"
 )
