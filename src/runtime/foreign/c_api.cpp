@@ -97,13 +97,15 @@ Element element(int type) {
   return all[type - TROTH_BYTE];
 }
 
-std::int64_t count_of(const Array& array) { return std::ssize(array.bytes) / element(array.type).bytes; }
+std::int64_t count_of(const Array& array) { return array.size / element(array.type).bytes; }
 
 Array new_array(int type, std::int64_t count) {
   const auto [name, bytes] = element(type);
   if (count < 0 || count > std::int64_t{detail::max_value_bytes} / bytes)
     throw error(fmt::format("there can be no array of {}[{}]; one takes from 0 to 2 GiB", name, count));
-  return {type, buffer<char>(count * bytes)};
+  Array made{type, static_cast<std::uint32_t>(count * bytes)};
+  if (made.size > sizeof std::get<0>(made.elements)) made.elements = buffer<char>(made.size);
+  return made;
 }
 
 // Returns use(const Array&), having checked its type and count unless they are TROTH_ANY.
@@ -128,12 +130,6 @@ auto read(troth_handle from, int type, std::int64_t count, bool keeps, const aut
     if (keeps && !held.array) held.array = std::move(fetched);
     return checked(held, held.array ? *held.array : *fetched);
   });
-}
-
-// NULL is kept for errors.
-char* address_of(const char* elements) {
-  alignas(64) static char nothing;
-  return elements != nullptr ? const_cast<char*>(elements) : &nothing;
 }
 
 // A task's arguments are its function's number, their count, and then each with how it is passed.
@@ -267,8 +263,7 @@ troth_handle troth_array(int type, const void* elements, std::int64_t count) {
   return temporary([&] {
     Array array = new_array(type, count);
     if (count != 0)
-      std::memcpy(array.bytes.mutable_data(), given(elements, "the address of its elements"),
-                  array.bytes.size());
+      std::memcpy(array.mutable_data(), given(elements, "the address of its elements"), array.size);
     return Held{.array = std::move(array)};
   });
 }
@@ -293,10 +288,8 @@ troth_handle troth_unread(troth_handle future) {
 void* troth_allocate(troth_handle* array, int type, std::int64_t count) {
   void* elements = nullptr;
   guarded("troth_allocate", [&] {
-    Array made = new_array(type, count);
-    char* const first = made.bytes.mutable_data();
-    handles().store(*given(array, "the handle"), {.array = std::move(made)});
-    elements = address_of(first);
+    handles().store(*given(array, "the handle"), {.array = new_array(type, count)});
+    elements = handles().with(*array, [](Held& held) { return held.array->mutable_data(); });
   });
   return elements;
 }
@@ -305,7 +298,7 @@ int troth_get(troth_handle from, int type, void* elements, std::int64_t count) {
   return guarded("troth_get", [&] {
     if (count < 0 || type < 0) throw error("it needs the type, and the count that there is room for");
     read(from, type, count, false, [&](const Array& array) {
-      if (count != 0) std::memcpy(given(elements, "the address"), array.bytes.data(), array.bytes.size());
+      if (count != 0) std::memcpy(given(elements, "the address"), array.data(), array.size);
     });
   });
 }
@@ -314,8 +307,7 @@ const void* troth_view(troth_handle from, int type, std::int64_t count) {
   const void* elements = nullptr;
   guarded("troth_view", [&] {
     element(type);
-    elements =
-        read(from, type, count, true, [](const Array& array) { return address_of(array.bytes.data()); });
+    elements = read(from, type, count, true, [](const Array& array) { return array.data(); });
   });
   return elements;
 }

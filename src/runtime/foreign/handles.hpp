@@ -15,7 +15,17 @@ namespace troth::foreign {
 
 struct Array {
   std::int32_t type = TROTH_BYTE;
-  buffer<char> bytes;
+  std::uint32_t size = 0;  // in bytes
+  // A scalar lies in the parcel's body, which spares it a block.
+  std::variant<std::array<std::uint64_t, 2>, buffer<char>> elements;
+
+  [[nodiscard]] const void* data() const {
+    return std::visit([](const auto& each) -> const void* { return each.data(); }, elements);
+  }
+  [[nodiscard]] void* mutable_data() {
+    return elements.index() == 0 ? std::get<0>(elements).data()
+                                 : static_cast<void*>(std::get<1>(elements).mutable_data());
+  }
 };
 
 struct Held {

@@ -67,7 +67,8 @@ class LanguagesTest(ProgramTest):
             })
 
     def test_fortran_gives_values_and_names_each_misuse(self) -> None:
-        program = self.build(*FORTRAN, "-frecursive", "-std=f2018", "-Wall", "-Werror", "-fcheck=all", HERE / "calls.f90")
+        program = self.build(*FORTRAN, "-frecursive", "-std=f2018", "-Wall", "-Werror", "-fcheck=all,no-array-temps",
+                             HERE / "calls.f90")
         ended = self.ended("sh", "-c", f"{program} >out", status=1, TROTH_NODES="2")
         self.assertRegex(ended.stderr, "^troth: troth_call: no function 'absent'")
         self.assert_lines((self.scratch / "out").read_text(), {
@@ -91,6 +92,26 @@ class LanguagesTest(ProgramTest):
         self.assertEqual(self.ended(program, TROTH_CHECK="1").stdout, "[2, 5050, 4, 2, 1, 1]\n")
         self.assertEqual(self.ended(program, TROTH_CHECK="4000000000").stdout, "[2, 5050, 2, 1, 1, 1]\n")
         self.assertRegex(self.ended(program, "differ", status=1, TROTH_CHECK="1").stderr, "counts gave two different")
+
+
+@unittest.skipUnless((TESTS / "blas_guest").exists(), "needs OpenBLAS")
+class MatmulTest(ProgramTest):
+    def test_only_a_program_that_has_gfortrans_matmul_needs_like_processors(self) -> None:
+        self.up(1)
+        self.environment["TROTH_ANY_PROCESSOR"] = "1"  # so this one seems to have another
+        self.up(2)
+        del self.environment["TROTH_ANY_PROCESSOR"]
+        for product, options, is_refused in (("a * a", "", False), ("matmul(a, a)", "", True),
+                                             ("matmul(a, a)", "-static-libgfortran", True)):
+            source = self.scratch / "square.f90"
+            source.write_text(f"subroutine square(a)\nreal a(99, 99)\na = {product}\nend")
+            program = self.build("gfortran", *options.split(), source, ROOT / "examples/fib.c", "-Wl,--no-as-needed",
+                                 "-lopenblas", "-Wl,--as-needed")
+            earlier = {job["id"] for job in self.status()["jobs"]}
+            self.ended(program, 2, TROTH_CLUSTER=str(self.dir), TROTH_COMMAND=str(BIN / "troth"),
+                       TROTH_SUBMIT="--keeper-env TROTH_ANY_PROCESSOR")
+            (job,) = {job["id"] for job in self.status()["jobs"]} - earlier
+            self.assertEqual("instructions=" in str(self.wait(job)["history"]), is_refused, (product, options))
 
 
 class ExamplesTest(ProgramTest):
