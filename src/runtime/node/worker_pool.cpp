@@ -21,9 +21,6 @@ constexpr microseconds pump_interval{25};
 // A packet costs about as much as one of the longest brief tasks, so a run of them holds its messages longer.
 constexpr microseconds brief_task{8};
 constexpr microseconds longest_run{250};
-// Each poll answers what has come with packets of its own. So in such a run, tasks then get this many times
-// as long.
-constexpr int work_for_each_pump = 8;
 // One idle worker looks at a quiet network, and another takes over once it has not done so for this long.
 constexpr microseconds lookout_lease{10};
 constexpr microseconds housekeeping_interval{50};
@@ -38,6 +35,14 @@ constexpr microseconds two_wakeups{100};
 constexpr std::uint64_t least_bulk_bytes = 128 << 10;
 // The kernel often wakes a thread on the waker's core. Behind a spinner it would wait out a whole time slice.
 constexpr microseconds yield_interval{30};
+
+// How often busy workers look at a quiet network. Far peers do not notice a small part of a trip.
+Duration quiet_interval(const Domain& domain) {
+  constexpr int looks_in_a_trip = 16;
+  if (!domain.uplink.slow.load(relaxed)) return pump_interval;
+  const Duration round_trip(domain.peer_loads.round_trip_nanoseconds.load(relaxed));
+  return std::clamp<Duration>(round_trip / looks_in_a_trip, pump_interval, longest_run);
+}
 
 }  // namespace
 
@@ -152,7 +157,7 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
     return;
   }
   // Busy workers take turns to look at a quiet network, and all help with a busy one.
-  if (!idle && !own.network_is_busy && unwatched < pump_interval) return own.poller->flush();
+  if (!idle && !own.network_is_busy && unwatched < quiet_interval(domain_)) return own.poller->flush();
   if (unwatched > pump_interval / 4) pumped_at.store(time, std::memory_order_relaxed);
   own.network_is_busy = idle ? own.poller->drive() : drive_bulk(own, time);
   keep_house(time);
@@ -219,8 +224,7 @@ bool WorkerPool::work(Own& own) {
       use_network(own, time, false);
       const Instant pumped = now();
       own.count_runtime(pumped);
-      const Duration owed_to_tasks = holds ? work_for_each_pump * (pumped - time) : Duration{};
-      next_pump = pumped + std::clamp<Duration>(owed_to_tasks, pump_interval, longest_run);
+      next_pump = pumped + pump_interval;
       if (ends_run) own.run = {pumped};
     }
   }
