@@ -76,9 +76,8 @@ Domain& Domain::create(std::span<std::byte> zeroed, const Attempt& attempt, Doma
   // A restore makes proxies even in a domain that is alone.
   const auto dropped_copies = carve<std::atomic<CacheSize::Past>>(rest, CacheSize::remembered);
   Routes* const routes = peers != 0 ? carve<Routes>(rest, 1).data() : nullptr;
-  const bool has_relays = Overlay(attempt.topology.domains(), index).has_relays();
   const auto relays =
-      carve<Window::Word>(rest, has_relays ? Windows::relay_windows * Windows::relay_words : 0);
+      carve<Window::Word>(rest, peers != 0 ? Windows::relay_windows * Windows::relay_words : 0);
   const auto cells = carve<Cell>(rest, cell_count(budget_bytes));
   const auto cell_pages = carve<CellTable::Page>(rest, cells.size() / CellTable::batch);
   const auto resting = carve<std::atomic<std::uintptr_t>>(rest, cells.size());

@@ -30,7 +30,7 @@ Housekeeper::Housekeeper(Domain& domain, Host& host, const MakeTransport& make_t
       messenger_(context_, make_transport),
       claims_(context_, messenger_),
       exchange_(domain),
-      balancer_(context_, messenger_, let_go_of, options.stealing),
+      balancer_(context_, messenger_, exchange_, let_go_of, options.stealing),
       credit_(domain, messenger_),
       waves_(domain, messenger_),
       checkpointer_(context_, host_, messenger_, claims_, balancer_, waves_, options.checkpoint_interval),
@@ -89,7 +89,7 @@ void Housekeeper::step(bool by_worker) {
     domain.network_packets.set(static_cast<std::int64_t>(traffic.packets_sent));
   }
   // Before the waves, since a domain with an open offer is not idle.
-  if (restorer_.done()) balancer_.tend(now, by_worker, exchange_.pulls().any());
+  if (restorer_.done()) balancer_.tend(now, by_worker);
   // A bounded number of rounds, so that waves cannot keep the caller for ever.
   constexpr int most_rounds = 16;
   bool moved = true;

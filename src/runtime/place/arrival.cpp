@@ -2,6 +2,7 @@
 
 #include "runtime/domain/names.hpp"
 #include "runtime/place/route.hpp"
+#include "runtime/promise/attach.hpp"
 #include "runtime/promise/carried.hpp"
 
 namespace troth::runtime {
@@ -14,7 +15,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   const auto spec = in.get<TaskSpec>();
   if (spec.kind >= task_kinds().size() || spec.depth >= KindRecord::depths)
     throw Malformed("a task is of a kind that this program does not have");
-  const bool is_stolen = in.get<std::uint8_t>() != 0;
+  const auto theft = in.get<std::uint8_t>();
   domain.peer_loads.note_sender(from, in.get<Standing>());
   if (spec.shows_priorities()) domain.peer_loads.note_priority();
   Directory directory(flow);
@@ -23,8 +24,13 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   Task& task = flow.new_task(spec, directory.read_parcel(in, shares));
   read_carried(flow, in, *task.arguments, shares);
   task.result = &result;
-  if (from != domain.index)
-    flow.profile().note_move(task, is_stolen ? launch::TraceRecord::stolen : launch::TraceRecord::sent);
+  if (from != domain.index) {
+    flow.profile().note_move(task, theft != 0 ? launch::TraceRecord::stolen : launch::TraceRecord::sent);
+    for (std::uint32_t input = 0; input < task.input_count && theft >> (input + 1) != 0; ++input) {
+      Cell& cell = *task.waiters()[input].cell;
+      if ((theft & 2 << input) != 0 && cell.away) attach_proxy(flow, cell, spec.priority, from);
+    }
+  }
   route(flow, task);
   if (task.start_domain != domain.index) task.node = any_node;
   return {task, epoch};

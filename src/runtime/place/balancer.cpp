@@ -12,6 +12,7 @@ constexpr microseconds look_interval{500};
 constexpr microseconds rest_for_each_task{2};
 constexpr std::chrono::milliseconds call_interval{20};
 constexpr std::int32_t most_splits = 64;
+constexpr int trips_of_a_loan = 16;
 
 // Scheduler::idle_workers() will not do. It counts one that is on its way to another's queue.
 bool lacks_tasks(const Scheduler& scheduler) {
@@ -20,10 +21,12 @@ bool lacks_tasks(const Scheduler& scheduler) {
 
 }  // namespace
 
-Balancer::Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go, const StealRules& rules)
+Balancer::Balancer(Dataflow& flow, Messenger& messenger, Exchange& exchange, LetGo let_go,
+                   const StealRules& rules)
     : flow_(flow),
       domain_(flow.domain()),
       messenger_(messenger),
+      exchange_(exchange),
       let_go_(let_go),
       rules_(rules),
       load_reporter_(domain_, messenger, rules.memory) {
@@ -38,7 +41,7 @@ bool Balancer::has_room() const {
   // A machine that was left out for holding chains up would do the same to what it stole.
   if (domain_.peer_loads.share(domain_.index).is_dropped()) return false;
   // It would go on taking tasks that wait for the same value, and leave their spawner with none.
-  if (is_pulling_) return false;
+  if (exchange_.pulls().any()) return false;
   return domain_.budget.held_tasks() == 0 && domain_.budget.used() < domain_.budget.tight();
 }
 
@@ -134,7 +137,12 @@ std::size_t Balancer::count_thieves(Instant now) const {
 // To a checkpoint, a stolen task ends here and is spawned anew, in the epoch that this returns.
 Epoch Balancer::let_go(std::span<Task* const> tasks) {
   const Epoch epoch = domain_.cut.epoch.load();
-  for (Task* const task : tasks) let_go_(flow_, *task, epoch);
+  const Instant until = domain_.clock.now() + trips_of_a_loan * messenger_.traffic().round_trip;
+  for (Task* const task : tasks) {
+    let_go_(flow_, *task, epoch);
+    for (const Waiter& input : task->waiters().first(std::min(task->input_count, most_lent_inputs)))
+      exchange_.relays().lend(flow_, *input.cell, until);
+  }
   return epoch;
 }
 
@@ -235,9 +243,8 @@ void Balancer::on_stealing(Message& message) {
   load_reporter_.note_link(message.from, wish.picoseconds_a_byte);
 }
 
-void Balancer::tend(Instant now, bool by_worker, bool is_pulling) {
+void Balancer::tend(Instant now, bool by_worker) {
   if (domain_.alone()) return;
-  is_pulling_ = is_pulling;
   const Scheduler& scheduler = domain_.scheduler;
   const bool is_idle = scheduler.idle_workers() != 0;
   const bool is_awaited = rules_.plain || std::ranges::any_of(thieves_, [](const Thief& thief) {

@@ -13,6 +13,7 @@
 #include "runtime/place/load_reporter.hpp"
 #include "runtime/place/offers.hpp"
 #include "runtime/place/steal_policy.hpp"
+#include "runtime/promise/exchange.hpp"
 
 namespace troth::runtime {
 
@@ -21,12 +22,12 @@ class Balancer {
   // Tells the checkpoints that a task is no longer this domain's.
   using LetGo = void (*)(Dataflow&, Task&, Epoch);
 
-  Balancer(Dataflow& flow, Messenger& messenger, LetGo let_go, const StealRules& rules);
+  Balancer(Dataflow& flow, Messenger& messenger, Exchange& exchange, LetGo let_go, const StealRules& rules);
 
   // For `hungry`, `surplus`, `steal` and `standing`.
   void on_stealing(Message& message);
   // A worker that calls this is about to take a ready task, which is then no surplus.
-  void tend(Instant now, bool by_worker, bool is_pulling);
+  void tend(Instant now, bool by_worker);
   // The job has its result. The yardstick would otherwise ask for ever.
   void note_result() { rules_.plain = false; }
   [[nodiscard]] Instant next_deadline() const;
@@ -77,6 +78,7 @@ class Balancer {
   Dataflow& flow_;
   Domain& domain_;
   Messenger& messenger_;
+  Exchange& exchange_;
   const LetGo let_go_;
   StealRules rules_;
   LoadReporter load_reporter_;
@@ -90,7 +92,6 @@ class Balancer {
   Instant next_look_;
   Instant next_call_;
   std::uint64_t stolen_ = 0;
-  bool is_pulling_ = false;  // a large value, for which tasks are probably waiting
 };
 
 }  // namespace troth::runtime

@@ -22,8 +22,9 @@ struct Attach {
   bool is_hot = false;
 };
 
-// Asks for the value of a proxy, unless it is here or someone has. The attach holds a reference.
-void attach_proxy(Dataflow& context, Cell& proxy, std::int64_t priority);
+// Asks for the value of a proxy, unless it is here or someone has. The attach holds a reference. It
+// tries a `lender` first; see relays.hpp.
+void attach_proxy(Dataflow& context, Cell& proxy, std::int64_t priority, Peer lender = nobody);
 // Posts an attach that has been turned away again. `source` is nobody to leave the choice to the link.
 void attach_again(ThreadContext& context, Cell& proxy, Peer source);
 // For an attach that has its value. A relay keeps its window open until then.

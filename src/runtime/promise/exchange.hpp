@@ -14,6 +14,7 @@ class Exchange {
   explicit Exchange(Domain& domain) : domain_(domain), relays_(domain), pulls_(relays_) {}
 
   [[nodiscard]] Pulls& pulls() { return pulls_; }
+  [[nodiscard]] Relays& relays() { return relays_; }
   [[nodiscard]] std::uint64_t relays_opened() const { return relays_opened_.load(); }
   // For every topic from `set` to `landed`.
   void on_message(Dataflow& flow, Message& message);

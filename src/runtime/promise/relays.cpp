@@ -6,6 +6,16 @@
 #include "runtime/promise/publisher.hpp"
 
 namespace troth::runtime {
+namespace {
+
+// A smaller value costs its home about as much as a window would cost here.
+constexpr std::uint32_t least_lent_bytes = 16 << 10;
+
+bool is_worth_lending(const Cell& cell) {
+  return cell.away && cell.value_bytes.load(relaxed) >= least_lent_bytes;
+}
+
+}  // namespace
 
 // The proxy may have no weight of its own. Each child leaves its seed as weight in the window.
 Cell& Relays::on_opened(Dataflow& context, const Message& message) {
@@ -46,20 +56,57 @@ bool Relays::enter(const Cell& proxy) {
   return false;
 }
 
-void Relays::leave(const Cell& proxy) {
-  const WindowId id = WindowId::at_relay(proxy.address, domain_.index);
-  if (domain_.windows[id][Field::users].fetch_sub(1) == 1) on_unused(id.slot);
+void Relays::leave(const Cell& proxy) { leave(WindowId::at_relay(proxy.address, domain_.index).slot); }
+
+void Relays::leave(std::uint32_t slot) {
+  if (domain_.windows[{WindowId::relays, slot}][Field::users].fetch_sub(1) == 1) on_unused(slot);
+}
+
+void Relays::lend(Dataflow& context, Cell& cell, Instant until) {
+  if (!is_worth_lending(cell) || domain_.budget.is_short()) return;
+  Directory directory(context);
+  if (directory.details(*directory.lock(cell)).service.copies_sent >= most_borrowers) return;
+  Parcel* const value = context.pin(cell);
+  if (value == nullptr) return;
+  const WindowId id = WindowId::at_relay(cell.address, domain_.index);
+  const Window window = domain_.windows[id];
+  if (std::uint64_t none = 0; (window[Field::users].fetch_add(1) & closing_bit) == 0 &&
+                              window[Field::key].compare_exchange_strong(none, hash_of(cell.address) | 1)) {
+    ThreadContext::retain(cell);
+    window.point(Field::proxy, &cell);
+    Publisher(context).on_set(cell, *value);
+  }
+  context.unpin(cell, *value);
+  unused_count_.fetch_add(1);
+  const std::lock_guard hold(lock_);
+  lent_.push_back({id.slot, until});
+}
+
+bool Relays::is_lent(const Domain& domain, const Cell& cell) {
+  if (!is_worth_lending(cell)) return false;
+  const Window window = domain.windows[WindowId::at_relay(cell.address, domain.index)];
+  return window.pointer<Cell>(Field::proxy) == &cell && window[Field::attaches].load() < most_borrowers;
+}
+
+std::optional<std::uint32_t> Relays::take_oldest(std::deque<Unused>& list, Instant before) {
+  const std::lock_guard hold(lock_);
+  if (list.empty() || before < list.front().since) return std::nullopt;
+  const std::uint32_t slot = list.front().slot;
+  list.pop_front();
+  return slot;
 }
 
 void Relays::tend(ThreadContext& context, Instant now) {
   const bool at_once = domain_.links.hurried.load() || domain_.budget.used() > domain_.budget.tight();
+  const Instant before = at_once ? Instant::max() : now - CopyCache::linger_time;
   for (std::size_t left = unused_count_.load(); left > 0; --left) {
-    std::unique_lock hold(lock_);
-    if (unused_.empty() || (!at_once && now < unused_.front().since + CopyCache::linger_time)) return;
-    const std::uint32_t slot = unused_.front().slot;
-    unused_.pop_front();
-    hold.unlock();
-    close(context, slot);
+    if (const auto lent = take_oldest(lent_, before)) {
+      leave(*lent);
+    } else if (const auto unused = take_oldest(unused_, before)) {
+      close(context, *unused);
+    } else {
+      return;
+    }
     unused_count_.fetch_sub(1);
   }
 }

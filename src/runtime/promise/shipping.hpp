@@ -5,6 +5,8 @@
 
 namespace troth::runtime {
 
+inline constexpr std::uint32_t most_lent_inputs = 7;
+
 // A task counts as sent from when it is written until it lands. Unless it `is_sure` to go, it may be taken
 // back.
 void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure = false,
