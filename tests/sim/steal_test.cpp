@@ -56,6 +56,70 @@ TEST(Stealing, RareLargeFamiliesAmongBriefOnesAreShared) {
   EXPECT_GT(gain_of(far_apart(4), program_of<root>(twigs, tasks)), 2);
 }
 
+// One call has far more children than any other.
+future<std::uint64_t> fan(std::uint64_t children, std::uint64_t grandchildren) {
+  spend(2us);
+  Words ones(children);
+  for (auto& one : ones) one = spawn<fan>(grandchildren, 0UL);
+  return children == 0 ? ready<std::uint64_t>(1) : spawn<add_up>(ones);
+}
+future<std::uint64_t> wide_root(const Arguments& /*arguments*/) { return spawn<fan>(4000UL, 40UL); }
+
+TEST(Stealing, AWideRootDoesNotMakeItsFunctionSeemCostlyToMove) {
+  EXPECT_GT(gain_of(far_apart(4), program_of<wide_root>(4000 * 40, 3 + 4000 * 42)), 2.5);
+}
+
+// Machine 0 makes tables, each of whose readers begin on some other machine.
+namespace tables {
+
+struct Table {
+  Block block;
+  future<std::uint64_t> one;
+};
+
+Table load(std::uint64_t number) { return {filled(64 * kibibyte, number), spawn<work>(1L)}; }
+future<std::uint64_t> read(std::uint64_t number, const Table& table) {
+  expect(word_of(table.block) == number, "G1: a reader got the wrong table");
+  spend(2ms);
+  return table.one;
+}
+future<std::uint64_t> search(std::uint64_t number, int readers, const future<Table>& table) {
+  Words ones(readers);
+  for (auto& one : ones) one = spawn<read>({.place = anywhere()}, number, table);
+  return spawn<add_up>(ones);
+}
+template <std::uint64_t Tables, int Readers>
+task<std::uint64_t> root(Arguments /*arguments*/) {
+  std::uint64_t total = 0;
+  for (std::uint64_t number = 0; number < Tables; ++number)
+    total +=
+        co_await spawn<search>(pinned_to(1 + number), number, Readers, spawn<load>(pinned_to(0), number));
+  co_return total;
+}
+template <std::uint64_t Tables, int Readers>
+Program program() {
+  return program_of<root<Tables, Readers>>(Tables * Readers, 1 + Tables * (4 + Readers));
+}
+
+}  // namespace tables
+
+TEST(Stealing, ThievesGetLargeInputsFromTheirVictims) {
+  const Probes probes = run_seeds(1, far_apart(8), tables::program<6, 200>());
+  EXPECT_GT(probes[Probe::relayed_values], 6U * 3);
+}
+
+TEST(Stealing, LentInputsSurviveFaults) {
+  const Probes probes = run_seeds(1, 40, [](std::uint64_t seed) {
+    Settings settings = hostile_settings(seed, true);
+    settings.memory_bytes = Settings().memory_bytes;
+    settings.domains = 3 + seed % 6;
+    settings.network.plain_verbs = seed % 5 == 0;
+    return simulate(settings, tables::program<4, 40>());
+  });
+  EXPECT_GT(probes[Probe::relayed_values], 40U);
+  EXPECT_GT(probes[Probe::restored_tasks], 0U);
+}
+
 task<std::uint64_t> brief_then_long(Arguments /*arguments*/) {
   std::uint64_t total = 0;
   for (const auto& [count, microseconds] : {std::pair{1000, 1L}, {32, 120'000L}}) {

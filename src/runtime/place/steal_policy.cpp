@@ -23,6 +23,8 @@ constexpr int port_speedup = 4;
 // A queue is locked while it is looked at. A look ends once this many tasks in a row have stayed.
 constexpr std::size_t window = 16;
 constexpr std::size_t largest_share = 4096;
+// For a coroutine whose first steps were brief. Its own may be long.
+constexpr std::chrono::milliseconds longest_wait{250};
 // A link's rate is not known until it has carried this much.
 constexpr std::uint64_t first_share_bytes = 256 << 10;
 
@@ -31,6 +33,13 @@ bool is_placed(const Task& task) { return task.spec.place.by != place::rule::any
 bool can_move(const Task& task) {
   return !task.tied_to_node() && task.spec.kind != forward_kind && task.spec.kind != receive_kind &&
          task.reserved_bytes == 0;
+}
+
+// It would send a message for each step, and no step has been seen to pay for that.
+bool chatters(const KindRecord& kind, const Task& task) {
+  return converses(task) && !kind.spawns.load(relaxed) && kind.nanoseconds.load(relaxed) != 0 &&
+         work_between_messages(kind).value_or(kind.nanoseconds.load(relaxed)) <
+             KindRecord::slight_nanoseconds;
 }
 
 Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
@@ -134,6 +143,7 @@ bool StealPolicy::should_go(const Task& task, Duration work, std::uint64_t bytes
   if (task.spec.priority >= wish.before || work < times(rules_.least_gain, cost_of(task, bytes)) ||
       (wish.hunger != Hunger::idle && (is_placed(task) || is_team_root(task))))
     return false;
+  if (chatters(domain_.kinds[task.spec.kind], task) && age_of(task) < longest_wait) return false;
   const Duration trips = times(rules_.trips, traffic_.round_trip) + handling_time;
   const Duration transfer = transfer_of(bytes, wish);
   if (is_placed(task) && age_of(task) < trips + transfer) return false;
@@ -153,9 +163,10 @@ bool StealPolicy::should_go(const Task& task, Duration work, std::uint64_t bytes
 RunQueue::Verdict StealPolicy::judge(Task& task, Share& share, const Admits& admits) const {
   if (!can_move(task)) return stays;
   const Duration work = work_of(task);
-  // Its result keeps its home, and so comes back.
+  // Its result keeps its home, and so comes back. But if it spawns, the forecast is of children's arguments.
+  const KindRecord& kind = domain_.kinds[task.spec.kind];
   const std::uint64_t bytes = bytes_to_move(domain_, task, [](const Cell&) { return 0U; }) +
-                              domain_.kinds[task.spec.kind].output_bytes.load(relaxed);
+                              (kind.spawns.load(relaxed) ? 0 : kind.output_bytes.load(relaxed));
   if (!rules_.plain && !should_go(task, work, bytes, share)) return stays;
   // A team may be any amount of work, so it ends the share.
   if (is_team_root(task)) share.room = 0;
