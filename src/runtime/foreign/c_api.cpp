@@ -127,7 +127,7 @@ auto read(troth_handle from, int type, std::int64_t count, bool keeps, const aut
   if (missing.valid())
     fetched = detail::decode_value<Array>(*detail::fetch(detail::Access::cell(missing), nullptr));
   return handles().with(from, [&](Held& held) {
-    if (keeps && !held.array) held.array = std::move(fetched);
+    if (keeps && !held.array) held.array.swap(fetched);
     return checked(held, held.array ? *held.array : *fetched);
   });
 }
