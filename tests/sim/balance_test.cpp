@@ -374,11 +374,6 @@ TEST(Balance, CoroutinesThatAwaitAtOnceLeaveUnlessTheirStepsAreBrief) {
   EXPECT_LT(run_seeds(1, far_apart(8), brief)[Probe::packets], 200U);
 }
 
-TEST(Balance, BriefConversationsAreNotStolenBeforeTheyStart) {
-  for (const Program& brief : {conversing::program<256, 200, 3000>(), conversing::program<1024, 50, 6000>()})
-    EXPECT_LT(seconds_of(far_apart(8), brief), 1.2 * seconds_of(far_apart(1), brief));
-}
-
 TEST(Balance, DealtGraphsSurviveFaults) {
   for (const Program& graph : {wavefront::program<24, false>(), wavefront::program<24, true>(),
                                conversing::program<48, 8, 200'000>()}) {

@@ -11,6 +11,12 @@ namespace {
 
 using Rules = PlaceRules;
 
+// It will wait, although it has no input.
+bool converses(Task& task) {
+  return task_kinds()[task.spec.kind].coroutine &&
+         std::ranges::count(task.arguments->handles(), Role::future, &Handle::role) != 0;
+}
+
 bool may_be_dealt(const TaskSpec& spec) {
   return spec.team.is_whole() && (spec.flags & (TaskSpec::unsure | TaskSpec::group)) == 0;
 }
@@ -173,9 +179,11 @@ std::optional<DomainIndex> Dealer::deal(Task& child, const Inputs& inputs, std::
   return next_taker(spec, width, is_in_segment ? step : 1);
 }
 
+// Coroutines that converse must gain from a move in each of their steps.
 std::uint64_t Dealer::work_of(Task& child) const {
   const KindRecord& kind = domain_.kinds[child.spec.kind];
-  if (const auto steps = work_between_messages(kind); steps && converses(child)) return *steps;
+  if (const std::uint32_t steps = kind.steps.load(relaxed); steps != 0 && converses(child))
+    return Rules::awaits_a_round * kind.steps_nanoseconds.load(relaxed) / steps;
   const std::uint64_t own = kind.nanoseconds.load(relaxed);
   return own != 0 ? std::max(own, kind.family_at(child.spec.depth)) : Rules::timing_nanoseconds;
 }

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "runtime/domain/domain.hpp"
-#include "runtime/place/place_rules.hpp"
 
 namespace troth::runtime {
 
@@ -33,19 +32,6 @@ inline Duration delay_of_move(const Domain& domain, std::uint64_t bytes) {
 // The least work that pays for a move whose bytes take that long.
 inline Duration work_worth_moving(const Task& task, Duration transfer) {
   return 2 * (transfer + static_cast<std::int64_t>(messages_for(task)) * message_time);
-}
-
-// It will wait, although it has no input.
-inline bool converses(const Task& task) {
-  return task_kinds()[task.spec.kind].coroutine &&
-         std::ranges::count(task.arguments->handles(), Role::future, &Handle::role) != 0;
-}
-
-// Coroutines that converse must gain from a move in each of their steps.
-inline std::optional<std::uint64_t> work_between_messages(const KindRecord& kind) {
-  const std::uint32_t steps = kind.steps.load(relaxed);
-  if (steps == 0) return std::nullopt;
-  return PlaceRules::awaits_a_round * kind.steps_nanoseconds.load(relaxed) / steps;
 }
 
 // The bytes that would follow the task: its arguments, its inputs, and the values of the futures that it

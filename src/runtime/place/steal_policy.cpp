@@ -23,8 +23,6 @@ constexpr int port_speedup = 4;
 // A queue is locked while it is looked at. A look ends once this many tasks in a row have stayed.
 constexpr std::size_t window = 16;
 constexpr std::size_t largest_share = 4096;
-// For a coroutine whose first steps were brief. Its own may be long.
-constexpr std::chrono::milliseconds longest_wait{250};
 // A link's rate is not known until it has carried this much.
 constexpr std::uint64_t first_share_bytes = 256 << 10;
 
@@ -33,13 +31,6 @@ bool is_placed(const Task& task) { return task.spec.place.by != place::rule::any
 bool can_move(const Task& task) {
   return !task.tied_to_node() && task.spec.kind != forward_kind && task.spec.kind != receive_kind &&
          task.reserved_bytes == 0;
-}
-
-// It would send a message for each step, and no step has been seen to pay for that.
-bool chatters(const KindRecord& kind, const Task& task) {
-  return converses(task) && !kind.spawns.load(relaxed) && kind.nanoseconds.load(relaxed) != 0 &&
-         work_between_messages(kind).value_or(kind.nanoseconds.load(relaxed)) <
-             KindRecord::slight_nanoseconds;
 }
 
 Duration times(double factor, Duration span) { return std::chrono::duration_cast<Duration>(factor * span); }
@@ -143,7 +134,6 @@ bool StealPolicy::should_go(const Task& task, Duration work, std::uint64_t bytes
   if (task.spec.priority >= wish.before || work < times(rules_.least_gain, cost_of(task, bytes)) ||
       (wish.hunger != Hunger::idle && (is_placed(task) || is_team_root(task))))
     return false;
-  if (chatters(domain_.kinds[task.spec.kind], task) && age_of(task) < longest_wait) return false;
   const Duration trips = times(rules_.trips, traffic_.round_trip) + handling_time;
   const Duration transfer = transfer_of(bytes, wish);
   if (is_placed(task) && age_of(task) < trips + transfer) return false;
