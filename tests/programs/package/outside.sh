@@ -40,7 +40,7 @@ drive_examples() (
   cmake -G Ninja -S ../project/foreign -B foreign -DCMAKE_PREFIX_PATH="$2" -DCMAKE_BUILD_TYPE=Release --log-level=WARNING
   cmake --build foreign --verbose | grep -- '-frecursive .*time_loop.f90' >/dev/null
   export PKG_CONFIG_PATH=$2/lib/pkgconfig
-  local flags program
+  local flags program output steps turns
   read -ra flags < <(pkg-config --cflags --libs troth-c)
   cc ../project/foreign/fib.c "${flags[@]}" -o bin/c_fib
   read -ra flags < <(pkg-config --cflags --libs troth-fortran)
@@ -51,10 +51,14 @@ drive_examples() (
   for start in "" "${cluster[*]}"; do
     read -ra start <<<"$start"
     for program in ./time_loop bin/cmake_loop bin/loop; do
-      [[ $("${start[@]}" $program) == *"step  150 has roughness 9.8798069554812962E-03" ]]
+      output=$("${start[@]}" $program)
+      [[ $output == "${steps=$output}" ]]
     done
     for program in bin/cmake_fib bin/c_fib; do [[ $("${start[@]}" $program 15) == 610 ]]; done
-    [[ $("${start[@]}" "${mpi[@]}" ./mpi_driver) == *"turn    3 of 3 ranks takes 354720 steps" ]]
+    output=$("${start[@]}" "${mpi[@]}" ./mpi_driver)
+    [[ $output == "${turns=$output}" ]]
   done
+  [[ $(tail -n +150 <<<"$steps") == "step  150 has roughness 9.8798069554812962E-03" ]]
+  [[ $(tail -n +3 <<<"$turns") == "turn    3 of 3 ranks takes 354720 steps" ]]
   echo "$1: the drivers built and ran"
 )
