@@ -17,6 +17,12 @@ CMake links a mixed program with the C++ compiler, where `-static-libgfortran` d
 
 The checks of libraries took a shared libgfortran for a part of OpenBLAS, whose kernels can be pinned. But its `MATMUL` chooses kernels by the processor. It now counts as such a library if any loaded file imports that.
 
+### What a tester found
+
+- The module left it to the compiler to pack a section, by a `contiguous` parameter. gfortran 12 does not for the name of an `associate`, so a task got other elements in silence, and `troth_get` wrote to them. The module now packs for itself, with `select rank`. A C descriptor would be shorter, but its layout differs between compilers.
+- `troth_fail` in an OpenMP region was lost, and the task's result counted. Nothing ties a pool's thread to a task, so it fails the job, and that thread never returns.
+- An elemental `=` released a handle that a later element still had to read, so `u(2:3) = u(1:2)` was an error.
+
 ## The checking mode
 
 Workers call tasks through a table. With `TROTH_CHECK` they are given another table, so the usual path has no new branch. Only the writing of a padded type looks at one more thread-local word.

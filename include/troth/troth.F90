@@ -26,7 +26,7 @@ module troth
   end interface
 
   interface assignment(=)
-    module procedure copy
+    module procedure assign
   end interface
   interface troth_array
     module procedure array_i8, array_i32, array_i64, array_r32, array_r64, array_c32, array_c64
@@ -210,6 +210,43 @@ contains
     type(troth_handle), intent(inout) :: to
     type(troth_handle), intent(in) :: from
     call check(c_copy(to, from) == 0)
+  end subroutine
+
+  ! The sides may overlap, as in a shift, so nothing is released until all has been copied.
+  subroutine assign(to, from)
+    type(troth_handle), intent(inout) :: to(..)
+    type(troth_handle), intent(in) :: from(..)
+    type(troth_handle) :: one
+    type(troth_handle), allocatable :: copies(:)
+    select rank (from)
+    rank (0); call copy(one, from)
+    end select
+    select rank (to)
+    rank (0)
+      if (rank(from) == 0) then
+        call troth_release(to)
+        to%id = one%id
+        return
+      end if
+    end select
+    if (rank(from) /= 0 .and. size(from) /= size(to)) then
+      call troth_fail("the sides of an assignment have different numbers of handles")
+      call check(.false.)
+      return
+    end if
+    allocate (copies(size(to)))
+    select rank (from)
+    rank (0); call copy(copies, one)
+#define STATEMENT call copy(copies, reshape(from, shape(copies)))
+#include "troth_ranks.inc"
+    end select
+    select rank (to)
+    rank (0); call copy(to, troth_move(copies(1)))
+#define STATEMENT call copy(to, reshape(copies, shape(to)))
+#include "troth_ranks.inc"
+    end select
+    call troth_release(copies)
+    call troth_release(one)
   end subroutine
 
   impure elemental subroutine troth_release(handle)

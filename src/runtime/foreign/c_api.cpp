@@ -1,9 +1,13 @@
 // The C API, which troth.F90 wraps. Each function catches every exception, so none meets a frame of the
 // program's.
+#include <unistd.h>
+
 #include <deque>
 #include <map>
 
+#include "runtime/domain/domain.hpp"
 #include "runtime/foreign/handles.hpp"
+#include "runtime/task/process_domain.hpp"
 #include "troth/detail/driver_calls.hpp"
 #include "troth/task.hpp"
 
@@ -352,7 +356,13 @@ int troth_copy(troth_handle* to, troth_handle from) {
 int troth_release(troth_handle* handle) { return troth_copy(handle, {}); }
 
 void troth_fail(const char* message) {
-  note_error(message != nullptr && *message != 0 ? message : "troth_fail was called");
+  if (message == nullptr || *message == 0) message = "troth_fail was called";
+  note_error(message);
+  runtime::Domain* const domain = runtime::ProcessDomain::get();
+  if (running != nullptr || domain == nullptr) return;
+  // Nothing tells whose thread this is, and that task must not go on to give a result.
+  domain->fail(fmt::format("troth_fail was called on a thread that a task has started: {}", message));
+  for (;;) pause();
 }
 
 const char* troth_error() { return (running != nullptr ? running->failure : latest_error).c_str(); }

@@ -1,4 +1,5 @@
 /* Uses and misuses the C API, and prints what comes of each. test_languages.py has the right answers. */
+#include <pthread.h>
 #include <stdio.h>
 #include <troth/troth.h>
 
@@ -21,6 +22,16 @@ TASK(sum) {
 TASK(fulfil) { troth_set(arguments[0], arguments[1]); }
 TASK(pass_on) { troth_copy(result, arguments[0]); }
 TASK(refuse) { troth_fail("the pivot is zero"); }
+static void* refuse_here(void* unused) {
+  troth_fail("the pivot is zero");
+  return unused;
+}
+TASK(delegate) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, refuse_here, NULL);
+  pthread_join(thread, NULL);
+  troth_copy(result, arguments[0]);
+}
 TASK(peek) { troth_count(arguments[0]); }
 TASK(stray) { troth_call(result, "absent", 0, NULL); }
 /* Its reader is spawned first. With no argument, nobody sets the promise. */
@@ -46,6 +57,7 @@ int main(int argc, char** argv) {
   troth_register("fulfil", fulfil, 2);
   troth_register("pass_on", pass_on, 1);
   troth_register("refuse", refuse, 1);
+  troth_register("delegate", delegate, 1);
   troth_register("peek", peek, 1);
   troth_register("stray", stray, 1);
   troth_register("promised", promised, TROTH_ANY);
@@ -78,5 +90,6 @@ int main(int argc, char** argv) {
   troth_release(&kept);
   SHOW("stale", "sum", stale);
   if (troth_promise(&kept, &answer, "none") != 0) printf("driver's promise: %s\n", troth_error());
-  return troth_finish();
+  SHOW("thread", "delegate", number(1));
+  return troth_finish() != 0;
 }

@@ -72,6 +72,19 @@ program calls
   call troth_call(answer, "same", [troth_array(grid(1:3:2, :))])
   call troth_get(answer, back(2:4:2, :))
   print "(a, 12(1x, i0))", "sections:", back
+  associate (row => grid(2, :), every_other => back(1:3:2, 1))
+    call troth_get(troth_array(row), back(1, :))
+    call troth_get(troth_array([-1, -2]), every_other)
+  end associate
+  print "(a, 12(1x, i0))", "associated:", back
+  sums(1:4) = troth_array(0)
+  sums(1:2) = [troth_array(1), troth_array(2)]
+  sums(1:2) = sums(2:1:-1)
+  sums(2:4) = sums(1:3)
+  do i = 1, 4
+    call troth_get(sums(i), back(i, 1))
+  end do
+  print "(a, 4(1x, i0))", "shifted:", back(:, 1)
   call troth_call(answer, "total", [answer])
   call troth_get(answer, value)
   print "(a, i0)", "total: ", value

@@ -44,7 +44,7 @@ class LanguagesTest(ProgramTest):
         program = self.build("cc", "-std=c99", "-pedantic-errors", HERE / "calls.c")
         wrong_argument = r"argument 2 of sum is int32\[1\], not double\[\]; .* task sum, spawned at .*calls.c:\d+"
         for start in ([], DRIVE):
-            self.assert_lines(self.ended(*start, program).stdout, {
+            self.assert_lines(self.ended(*start, program, status=1).stdout, {
                 "twice": "sum is registered already",
                 "late": "late comes after troth_start",
                 "before the write": "^100000$",
@@ -64,6 +64,7 @@ class LanguagesTest(ProgramTest):
                 "huge": "argument 1 of sum: there can be no array of double",
                 "stale": "argument 1 of sum: the handle has been released",
                 "driver's promise": "a driver has no promises",
+                "thread": "troth_fail was called on a thread that a task has started: the pivot is zero",
             })
 
     def test_fortran_gives_values_and_names_each_misuse(self) -> None:
@@ -73,6 +74,8 @@ class LanguagesTest(ProgramTest):
         self.assertRegex(ended.stderr, "^troth: troth_call: no function 'absent'")
         self.assert_lines((self.scratch / "out").read_text(), {
             "sections": "^0 1 0 3 0 5 0 7 0 9 0 11$",
+            "associated": "^-1 1 -2 3 6 5 0 7 10 9 0 11$",
+            "shifted": "^2 2 1 0$",
             "total": "^36$",
             "printed": "by a task",
             "promise": "^2.0 4.0$",
