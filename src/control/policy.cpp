@@ -181,10 +181,10 @@ std::optional<std::vector<launch::Part>> assign_parts(
   return assigned;
 }
 
-Partners choose_partners(Partners previous, const Names& failure_domains, std::size_t extra) {
+Partners choose_partners(Partners previous, const Names& failure_domains) {
   Partners partners = std::move(previous);
   const auto count = static_cast<std::uint32_t>(partners.size());
-  const std::size_t wanted = std::min<std::size_t>(partners_wanted(count) + extra, count - 1);
+  const std::size_t wanted = std::min<std::size_t>(partners_wanted(count), count - 1);
   const bool labels_differ =
       std::ranges::adjacent_find(failure_domains, std::not_equal_to()) != failure_domains.end();
   const Names labels = labels_differ ? failure_domains : Names();
@@ -223,8 +223,7 @@ Partners choose_partners(Partners previous, const Names& failure_domains, std::s
   return partners;
 }
 
-Partners choose_partners(const Names& machines, const Partners& previous, Names failure_domains,
-                         bool wants_third_copy) {
+Partners choose_partners(const Names& machines, const Partners& previous, Names failure_domains) {
   failure_domains.resize(machines.size());
   std::vector<std::uint32_t> position_of(machines.size());
   std::iota(position_of.begin(), position_of.end(), 0U);
@@ -234,22 +233,7 @@ Partners choose_partners(const Names& machines, const Partners& previous, Names 
   std::ranges::sort(failure_domains, NaturalOrder());
   std::vector<std::uint32_t> rank_of(machines.size());
   for (std::uint32_t rank = 0; rank < machines.size(); ++rank) rank_of[position_of[rank]] = rank;
-  const Partners earlier = renumbered(previous, rank_of);
-  Partners chosen = choose_partners(earlier, failure_domains);
-  if (!wants_third_copy) return renumbered(chosen, position_of);
-  for (std::size_t rank = 0; rank < chosen.size(); ++rank) {
-    for (const std::uint32_t partner : earlier[rank]) {
-      if (std::ranges::count(chosen[rank], partner) == 0) chosen[rank].push_back(partner);
-    }
-  }
-  chosen = choose_partners(std::move(chosen), failure_domains, 1);
-  for (std::uint32_t rank = 0; rank < chosen.size() && !chosen[rank].empty(); ++rank) {
-    const std::uint32_t first = chosen[rank].front();
-    const auto shared =
-        std::ranges::find_if(chosen[first], [rank](std::uint32_t other) { return other != rank; });
-    if (shared != chosen[first].end()) chosen[rank] = {first, *shared};
-  }
-  return renumbered(chosen, position_of);
+  return renumbered(choose_partners(renumbered(previous, rank_of), failure_domains), position_of);
 }
 
 std::string blame(const std::vector<Complaint>& complaints, const std::vector<Complaint>& earlier) {

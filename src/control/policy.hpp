@@ -91,18 +91,11 @@ using Partners = std::vector<std::vector<std::uint32_t>>;
 // everything again. No part has all of its copies under one label, if there are several, or close together
 // in the order. Partners form closed groups, which leaves the fewest sets of machines whose loss takes a
 // part. `failure_domains` are by position too, or none.
-[[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {},
-                                       std::size_t extra = 0);
+[[nodiscard]] Partners choose_partners(Partners previous, const Names& failure_domains = {});
 // The same, with distance measured in the order of labels and names, which positions leave when machines come
-// and go. A third copy goes to a partner of the first partner, which can then be an heir with nothing to
-// repair. It changes no first partner.
+// and go.
 [[nodiscard]] Partners choose_partners(const Names& machines, const Partners& previous,
-                                       Names failure_domains = {}, bool wants_third_copy = false);
-
-// While a job's losses come sooner than its repairs end, each part has a third copy, so that an heir is not
-// the last holder of one. An attempt that has lasted this long does without it again. See
-// journal/third-copy.md.
-inline constexpr std::chrono::minutes third_copy_time{2};
+                                       Names failure_domains = {});
 
 struct Complaint {
   std::string from;

@@ -398,9 +398,8 @@ FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, c
 }
 
 FileSizes CheckpointStore::ask_to_hold(Connection& receiver, const std::string& job, const std::string& token,
-                                       const SavedPart& piece, std::uint64_t later_bytes) {
-  const Json request{
-      {"job", job}, {"attempt", token}, {"piece", piece}, {"holds", true}, {"later_bytes", later_bytes}};
+                                       const SavedPart& piece) {
+  const Json request{{"job", job}, {"attempt", token}, {"piece", piece}, {"holds", true}};
   return lacking_in(receiver.call("copy", request), {piece});
 }
 

@@ -135,8 +135,7 @@ class CheckpointStore {
   // those that are lacking. What has come of them, even in part, outlasts cuts and attempts, until the saver
   // sends a new part or the attempt commits.
   [[nodiscard]] static FileSizes ask_to_hold(Connection& receiver, const std::string& job,
-                                             const std::string& token, const SavedPart& piece,
-                                             std::uint64_t later_bytes = 0);
+                                             const std::string& token, const SavedPart& piece);
   void receive(Connection& sender, const Json& request);
 
  private:

@@ -2,7 +2,6 @@
 
 import signal
 import time
-from collections import Counter
 
 from clients import load
 from cluster import eventually
@@ -141,31 +140,6 @@ def play_heir_lost(stage: Stage) -> None:
         stage.inject(stage.faults.empty_disk, heir)
     attempt = repair.attempt_after(last)
     stage.expect("G4.resumes", attempt["restored_tasks"] >= repair.attempt["restored_tasks"], attempt)
-    repair.finish()
-
-
-@slow_repair
-def play_third_copy(stage: Stage) -> None:
-    """A loss has come during a repair, so each part gets a third copy. Then two of one part's holders are lost."""
-    repair = Repair(stage, stage.faults.power_loss, rounds=240)
-    repair.expect_new_work_in(repair.strike(stage.faults.power_loss, repair.bystander()))
-    for machine in repair.live:
-        machine.mend_network()
-    holders: list[Machine] = []
-
-    def has_three_copies() -> bool:
-        copies = Counter(part for machine in repair.live for part in machine.parts(repair.name))
-        part = max(copies, key=lambda each: (each[0], copies[each]))
-        holders[:] = [machine for machine in repair.live if part in machine.parts(repair.name)]
-        return part[0] == repair.attempt["attempt"] and all(count == 3 for count in copies.values())
-
-    stage.expect("G4.young", eventually(has_three_copies, 20, pause=0.01), "some part never had three copies")
-    stage.reaches(repair.name, "checkpoints", repair.look()["checkpoints"] + 2)
-    for machine in holders[:2]:
-        machine.freeze()
-    for machine in holders[:2]:
-        stage.inject(stage.faults.power_loss, machine)
-    repair.expect_new_work_in(repair.attempt_after(repair.attempt["attempt"]), is_young=False)
     repair.finish()
 
 

@@ -182,9 +182,6 @@ void Attempt::follow_layout(const Json& packed) {
     charge.on_caught_up = lifetime_.bind([this](std::int64_t epoch) {
       if (young_epochs_.erase(epoch) > 0) events_.on_checkpoint();
     });
-  charge.has_extra = partners.size() > partners_wanted(order_.machines.size());
-  if (charge.has_extra)
-    machine_.loop.after(third_copy_time, lifetime_.bind([this] { copier_->drop_extra(); }));
   copier_.emplace(machine_, std::move(charge));
   fetch_shared_parts();
 }

@@ -1,7 +1,6 @@
 #include "keeper/node/checkpoint_copier.hpp"
 
 #include <algorithm>
-#include <condition_variable>
 #include <future>
 
 #include "keeper/node/partner.hpp"
@@ -16,8 +15,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
 
   // A cut waits for less than this.
   static constexpr std::uint64_t least_repair_bytes = std::uint64_t{1} << 20;
-  // An extra copy must leave this many times its size for those that are needed.
-  static constexpr std::uint64_t room_beside_extra = 3;
 
   State(Machine& its_machine, Charge its_charge) : machine(its_machine), charge(std::move(its_charge)) {}
 
@@ -34,8 +31,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
   std::mutex mutex;  // guards the rest, and is never held for long
   Partners partners;
   std::size_t wanted = charge.wanted;
-  std::size_t needed = wanted - (charge.has_extra ? 1 : 0);
-  std::condition_variable has_caught_up;
   std::map<std::shared_ptr<Partner>, bool> repairs;  // whether it is still behind; none has a second
   Parts committed;
   Parts latest;  // one cut's, whole
@@ -43,12 +38,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
   // Requires: the mutex.
   [[nodiscard]] bool is_behind(const std::shared_ptr<Partner>& partner) const {
     return repairs.contains(partner) && repairs.at(partner);
-  }
-
-  // Requires: the mutex.
-  [[nodiscard]] bool is_extra(const std::shared_ptr<Partner>& partner) const {
-    return wanted > needed &&
-           std::ranges::find(partners, partner) - partners.begin() == static_cast<std::ptrdiff_t>(needed);
   }
 
   void use_partners(const Names& addresses) {
@@ -129,14 +118,13 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     std::unique_lock lock(mutex);
     const Partners all = partners;
     const std::size_t most = wanted;
-    const std::size_t least = needed;
     lock.unlock();
     std::size_t taken = 0;
     bool is_copied = true;
     std::string refusal;
     for (auto next = all.begin(); next != all.end() && taken < most; ++next) {
       try {
-        is_copied = (send(*next, parts) || taken >= least) && is_copied;
+        is_copied = send(*next, parts) && is_copied;
         // Stay with this one, which has the files that later parts reuse.
         const std::lock_guard held(mutex);
         if (const auto own = std::ranges::find(partners, *next);
@@ -147,10 +135,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
         throw;  // this machine's own trouble, such as a part that was abandoned and deleted meanwhile
       } catch (const std::exception& error) {
         refusal = error.what();
-        if (taken < least) continue;
-        const std::lock_guard held(mutex);
-        wanted = needed;
-        break;
       }
     }
     if (taken == 0 && most != 0) throw std::runtime_error("no second machine took a copy: " + refusal);
@@ -178,21 +162,18 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
   // Returns the files that it lacks.
   SavedPart hold(const std::shared_ptr<Partner>& partner) {
     std::unique_lock lock(mutex);
-    // This attempt's commits do not wait for an extra copy, and must not end it.
-    const bool is_optional = is_extra(partner);
-    SavedPart piece{.attempt = charge.attempt + (is_optional ? 1 : 0), .machine = machine.self.name};
+    SavedPart piece{.attempt = charge.attempt, .machine = machine.self.name};
     for (const Parts* const parts : {&committed, &latest}) {
       for (const SavedPart& part : *parts) piece.files.insert(part.files.begin(), part.files.end());
     }
     lock.unlock();
-    piece.files = partner->hold(piece, is_optional ? room_beside_extra * total_bytes(piece.files) : 0);
+    piece.files = partner->hold(piece);
     return piece;
   }
 
   void repair(const std::shared_ptr<Partner>& partner) {
     { const std::lock_guard until_all_are_asked(turn); }
     std::unique_lock lock(mutex);
-    has_caught_up.wait(lock, [&] { return !is_extra(partner) || !is_behind(partners.front()); });
     Parts unsent = committed;
     lock.unlock();
     try {
@@ -215,7 +196,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     const std::lock_guard held(turn);
     lock.lock();
     repairs[partner] = false;
-    has_caught_up.notify_all();
     const Parts last = latest;
     lock.unlock();
     for (const Parts& parts : {unsent, last, gathered}) {
@@ -242,12 +222,7 @@ CheckpointCopier::~CheckpointCopier() {
 void CheckpointCopier::use_partners(const Names& partners) {
   const std::lock_guard lock(state_->mutex);
   state_->use_partners(partners);
-  state_->wanted = state_->needed = partners.size();
-}
-
-void CheckpointCopier::drop_extra() {
-  const std::lock_guard lock(state_->mutex);
-  state_->wanted = state_->needed;
+  state_->wanted = partners.size();
 }
 
 void CheckpointCopier::inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded) {

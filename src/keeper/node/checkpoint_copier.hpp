@@ -23,9 +23,6 @@ class CheckpointCopier {
     std::size_t domains = 1;  // of this machine
     // The parts of that epoch that were young have their copies. Without this, cuts wait for a repair.
     std::function<void(std::int64_t epoch)> on_caught_up{};
-    // The last of those that are wanted is *extra*: no cut is young for its sake, and it is dropped if it
-    // refuses.
-    bool has_extra = false;
   };
 
   CheckpointCopier(Machine& machine, Charge charge);
@@ -47,7 +44,6 @@ class CheckpointCopier {
   void inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded);
   // All of these get the next parts. A copy to any other is broken off.
   void use_partners(const Names& partners);
-  void drop_extra();
   // `piece` is a part that is still being written, with only the files that have just been finished.
   void begin(const SavedPart& piece);
   // Records the parts, which are of one cut, here and on the partners. Calls `then` from its thread.

@@ -47,9 +47,9 @@ bool Partner::send_once(const std::vector<SavedPart>& parts,
   return true;
 }
 
-FileSizes Partner::hold(const SavedPart& piece, std::uint64_t later_bytes) {
+FileSizes Partner::hold(const SavedPart& piece) {
   const std::shared_ptr<Connection> connection = connect();
-  FileSizes lacking = CheckpointStore::ask_to_hold(*connection, job_, token_, piece, later_bytes);
+  FileSizes lacking = CheckpointStore::ask_to_hold(*connection, job_, token_, piece);
   lingering_ = {connection, now() + stream_linger};
   return lacking;
 }

@@ -18,7 +18,7 @@ class Partner {
   bool send(const std::vector<SavedPart>& parts,
             const std::function<bool(const FileSizes&)>& is_too_much = {});
   // As CheckpointStore::ask_to_hold().
-  FileSizes hold(const SavedPart& piece, std::uint64_t later_bytes);
+  FileSizes hold(const SavedPart& piece);
   // Breaks off what is under way, for good.
   void cancel();
 

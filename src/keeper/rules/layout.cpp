@@ -39,41 +39,18 @@ Holders holders_of(const std::vector<PreparedMachine>& machines, HeldParts Share
   return holders;
 }
 
-// Another holder of that part which has the heir's own too, and so all that the heir will need copied.
-std::optional<std::uint32_t> ready_partner(const std::vector<PreparedMachine>& machines,
-                                           HeldParts Share::*cut, const Holders& holders, std::uint32_t heir,
-                                           std::uint32_t part) {
-  const std::vector<std::uint32_t>& own = (machines[heir].share->*cut).own;
-  for (auto [other, end] = holders.equal_range(part); other != end && !own.empty(); ++other) {
-    const std::vector<launch::Part>& held = (machines[other->second].share->*cut).parts;
-    if (other->second != heir && std::ranges::count(held, own.front(), &launch::Part::domain) > 0)
-      return other->second;
-  }
-  return std::nullopt;
-}
-
-// Returns false if a part has no copy on a machine that works. Enters the ready partners of heirs.
+// Returns false if a part has no copy on a machine that works.
 bool restore(Layout& layout, std::uint32_t parts, const std::vector<PreparedMachine>& machines,
              HeldParts Share::*cut) {
-  const Holders holders = holders_of(machines, cut);
   Names saved_by(parts);
   for (const auto& [name, failure_domain, share] : machines) {
     for (const std::uint32_t part : (share->*cut).own) {
       if (part < parts && !share->domains.empty()) saved_by[part] = name;
     }
   }
-  const auto is_ready = [&](const Holders::value_type& holder) {
-    return !machines[holder.second].share->domains.empty() &&
-           ready_partner(machines, cut, holders, holder.second, holder.first);
-  };
   std::map<std::string, std::vector<launch::Part>> held;
-  for (std::uint32_t position = 0; position < machines.size(); ++position) {
-    const auto& [name, failure_domain, share] = machines[position];
-    std::ranges::copy_if((share->*cut).parts, std::back_inserter(held[name]), [&](const launch::Part& part) {
-      const auto [first, end] = holders.equal_range(part.domain);
-      return part.domain >= parts || !saved_by[part.domain].empty() || is_ready({part.domain, position}) ||
-             std::none_of(first, end, is_ready);
-    });
+  for (const auto& [name, failure_domain, share] : machines) {
+    held[name] = (share->*cut).parts;
     if (planted<"young-cut-mended-from-commit">)
       std::ranges::copy(share->committed.parts, std::back_inserter(held[name]));
   }
@@ -81,18 +58,12 @@ bool restore(Layout& layout, std::uint32_t parts, const std::vector<PreparedMach
   if (!assigned) return false;
   layout.restore = std::move(*assigned);
   layout.spreads = spreads_for(layout, saved_by, machines, cut);
-  for (const auto& [part, position] : holders) {
-    if (part >= parts || !saved_by[part].empty() ||
-        layout.domains[layout.restore[part].domain].machine != machines[position].name)
-      continue;
-    if (const auto ready = ready_partner(machines, cut, holders, position, part))
-      layout.partners[position] = {*ready};
-  }
   return true;
 }
 
-// Adds to the `partners` of each machine those that have its files, the latest first.
-Partners previous_partners(const std::vector<PreparedMachine>& machines, Partners partners) {
+// For each machine, those that have its files, the latest first.
+Partners previous_partners(const std::vector<PreparedMachine>& machines) {
+  Partners partners(machines.size());
   const auto add = [&](std::uint32_t machine, std::uint32_t partner) {
     if (partner != machine && std::ranges::count(partners[machine], partner) == 0)
       partners[machine].push_back(partner);
@@ -136,8 +107,7 @@ void list_repairs(Layout& layout, std::uint32_t parts, const std::vector<Prepare
 }  // namespace
 
 Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts,
-                   bool wants_third_copy) {
+                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts) {
   Layout layout{.attempt = attempt, .key = std::move(key)};
   Names names;
   Names failure_domains;
@@ -146,12 +116,10 @@ Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
     failure_domains.push_back(failure_domain);
     layout.domains.insert(layout.domains.end(), share->domains.begin(), share->domains.end());
   }
-  layout.partners.resize(machines.size());
   layout.is_from_young = young_parts > 0 && !planted<"young-cut-ignored"> &&
                          restore(layout, young_parts, machines, &Share::young);
   if (!layout.is_from_young) (void)restore(layout, parts, machines, &Share::committed);
-  layout.partners = choose_partners(names, previous_partners(machines, layout.partners), failure_domains,
-                                    wants_third_copy && partners_wanted(machines.size()) == 1);
+  layout.partners = choose_partners(names, previous_partners(machines), failure_domains);
   if (layout.is_from_young) list_repairs(layout, parts, machines);
   return layout;
 }

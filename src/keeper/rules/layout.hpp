@@ -15,7 +15,6 @@ struct PreparedMachine {
 // its `young_parts` has a copy on a machine that works, or else the checkpoint if that is so whole, or else
 // nothing.
 [[nodiscard]] Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                                 const std::vector<PreparedMachine>& machines, std::uint32_t young_parts = 0,
-                                 bool wants_third_copy = false);
+                                 const std::vector<PreparedMachine>& machines, std::uint32_t young_parts = 0);
 
 }  // namespace troth::keeper

@@ -6,7 +6,6 @@
 
 #include "control/policy.hpp"
 #include "keeper/coordinator/files/copy_rota.hpp"
-#include "keeper/rules/layout.hpp"
 
 namespace troth::keeper {
 namespace {
@@ -22,14 +21,14 @@ Locations cluster_of(std::size_t count, const Labeller& label = {}) {
 
 std::size_t number_in(const std::string& machine) { return std::stoul(machine.substr(1)); }
 
-Partners partners_in(const Locations& all, const Partners& previous, bool wants_third_copy = false) {
+Partners partners_in(const Locations& all, const Partners& previous) {
   Names machines;
   Names labels;
   for (const auto& [machine, label] : all) {
     machines.push_back(machine);
     labels.push_back(label);
   }
-  return choose_partners(machines, previous, labels, wants_third_copy);
+  return choose_partners(machines, previous, labels);
 }
 
 TEST(Partners, NoLabelHasEveryCopyOfAPartEvenIfItHadBefore) {
@@ -53,47 +52,6 @@ TEST(Partners, NoLabelHasEveryCopyOfAPartEvenIfItHadBefore) {
           ASSERT_GT(labels.size(), 1U) << count << " " << machine;
           ASSERT_EQ(holders.size(), 1 + partners_wanted(count)) << count << " " << machine;
         }
-      }
-    }
-  }
-}
-
-TEST(Partners, AnExtraOneChangesNoOtherAndTakesThePlaceOfOneThatIsLost) {
-  for (const std::size_t count : {3U, 8U, 31U, 64U}) {
-    const Locations all = cluster_of(count);
-    const Partners usual = partners_in(all, Partners(count));
-    Partners more = partners_in(all, usual, true);
-    for (std::size_t machine = 0; machine < count; ++machine) {
-      ASSERT_EQ(more[machine].size(), 2U) << count << " " << machine;
-      EXPECT_EQ(more[machine].front(), usual[machine].front());
-    }
-    EXPECT_EQ(partners_in(all, more, true), more);
-    more[0].erase(more[0].begin());
-    EXPECT_EQ(partners_in(all, more, true)[0].front(), more[0].front());
-  }
-}
-
-TEST(Partners, WithAThirdCopyNoLossLeavesAFirstPartnerShortOfAFile) {
-  for (const std::uint32_t count : {4U, 9U, 32U}) {
-    const Locations all = cluster_of(count);
-    const Partners partners = partners_in(all, Partners(count), true);
-    std::vector<Share> shares(count);
-    for (std::uint32_t part = 0; part < count; ++part) {
-      shares[part].domains = {{"", all[part].machine}};
-      shares[part].committed.own = {part};
-      for (const std::uint32_t holder : {part, partners[part].at(0), partners[part].at(1)})
-        shares[holder].committed.parts.push_back({part});
-    }
-    for (std::uint32_t lost = 0; lost < count; ++lost) {
-      std::vector<PreparedMachine> left;
-      for (std::uint32_t machine = 0; machine < count; ++machine) {
-        if (machine != lost) left.push_back({all[machine].machine, "", &shares[machine]});
-      }
-      const Layout layout = make_layout(2, "", count, left, 0, true);
-      for (std::uint32_t part = 0; part < count; ++part) {
-        const Share& partner = *left[layout.partners[layout.restore.at(part).domain].front()].share;
-        EXPECT_EQ(std::ranges::count(partner.committed.parts, part, &launch::Part::domain), 1)
-            << count << " " << lost << " " << part;
       }
     }
   }

@@ -259,10 +259,9 @@ class Job {
     bool is_idle = false;
   } callers_;
   bool deleting_ = false;
-  bool is_outrun_ = false;          // a loss has come during a repair, and no attempt has lasted long since
-  bool resumes_finishing_ = false;  // an earlier reign may have left copies of its result
-  std::optional<Instant> root_at_;  // when to stop waiting for the rest of the checkpoint
-  Instant missed_at_;               // when that wait began
+  bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
+  std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
+  Instant missed_at_;                          // when that wait began
   std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
   unsigned searches_ = 0;                      // for the rest of it, during that wait
   Instant not_before_;

@@ -101,8 +101,6 @@ void Job::begin_attempt(Placement::Choice choice) {
   mover_.reset();
   order.attempt = ++record_.attempts;
   note_casualties();  // some may have been given up since the last attempt stopped
-  is_outrun_ = (record_.young.cut.attempt != 0 && !record_.history.back().at("lost").is_null()) ||
-               (is_outrun_ && now() < latest_began_ + third_copy_time);
   earlier_.insert(latest_.begin(), latest_.end());
   if (!order.is_trunk) earlier_.insert(with_groups.begin(), with_groups.end());
   latest_ = order.machines;
@@ -236,7 +234,7 @@ void Job::lay_out() {
   if (std::string awaited = current_->await_prepared(); !awaited.empty())
     return set_waiting(std::move(awaited));
   if (awaits_earlier_nodes()) return;
-  Layout layout = run.lay_out(security::random_hex(32), is_outrun_);
+  Layout layout = run.lay_out(security::random_hex(32));
   if (current_->is_on_trial()) {
     layout = {
         .attempt = layout.attempt, .key = layout.key, .domains = layout.domains, .partners = layout.partners};

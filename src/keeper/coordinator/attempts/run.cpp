@@ -55,12 +55,11 @@ std::vector<Finding> Run::findings() const {
   return found;
 }
 
-Layout Run::lay_out(std::string key, bool wants_third_copy) const {
+Layout Run::lay_out(std::string key) const {
   std::vector<PreparedMachine> machines;
   for (const std::string& name : order_.machines)
     machines.push_back({name, roster_.find(name)->report.member.failure_domain, share_of(machines.size())});
-  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines, order_.young.parts,
-                     wants_third_copy);
+  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines, order_.young.parts);
 }
 
 Names Run::identities() const {

@@ -32,7 +32,7 @@ class Run {
   [[nodiscard]] std::vector<Finding> findings() const;
 
   // Requires: every machine has prepared. Restores nothing if a part of the checkpoint has no copy here.
-  [[nodiscard]] Layout lay_out(std::string key, bool wants_third_copy) const;
+  [[nodiscard]] Layout lay_out(std::string key) const;
 
   // Requires: every working machine has started.
   [[nodiscard]] Names identities() const;
