@@ -305,9 +305,10 @@ void merge(Tally& into, const Tally& other) {
   if (other.epoch > into.epoch) {
     into.epoch = other.epoch;
     into.safe.clear();
-    into.is_young = false;
+    into.is_pending = into.is_young = false;
   }
   if (other.epoch < into.epoch) return;
+  into.is_pending |= other.is_pending;
   into.is_young |= other.is_young;
   into.safe.resize(std::max(into.safe.size(), other.safe.size()));
   for (std::size_t word = 0; word < other.safe.size(); ++word) into.safe[word] |= other.safe[word];

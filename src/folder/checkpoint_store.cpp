@@ -108,16 +108,21 @@ CheckpointStore::Listed CheckpointStore::by_index(const std::string& job,
 }
 
 std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, const std::string& token,
-                                                      const Checkpoint& restore, const Checkpoint& young) {
+                                                      const Checkpoint& restore, const Checkpoint& young,
+                                                      const Checkpoint& pending) {
   const std::lock_guard lock(mutex_);
   if (restore.attempt == 0) held_.erase(job);
   tokens_[job] = token;
-  received_.erase(job);
+  const Age pending_age(pending.attempt, pending.epoch);
+  std::erase_if(received_[job],
+                [&](const auto& each) { return pending.attempt == 0 || each.first != pending_age; });
   listed_[job].clear();
   fs::create_directories(files_of(job));
   fs::create_directories(root_ / job / "parts");
   try {
-    std::vector<SavedPart> whole = keep_only(job, restore, young);
+    std::vector<SavedPart> whole = keep_only(
+        job, restore.attempt == 0 ? std::vector<Checkpoint>() : std::vector{restore, young, pending},
+        received_[job][pending_age]);
     listed_[job] = by_index(job, whole);
     return whole;
   } catch (const std::system_error&) {
@@ -161,12 +166,14 @@ void CheckpointStore::end_attempt(const std::string& job, const std::string& tok
   }
 }
 
-std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const Checkpoint& restore,
-                                                  const Checkpoint& young) {
+std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const std::vector<Checkpoint>& cuts,
+                                                  const Names& files) {
   std::vector<SavedPart> whole;
   std::set<fs::path> needed;
-  for (SavedPart& part : restore.attempt == 0 ? std::vector<SavedPart>() : load(job)) {
-    if ((!part.is_of(restore) && !part.is_of(young)) || !is_whole(job, part)) continue;
+  for (const std::string& name : files) needed.insert(files_of(job) / name);
+  for (SavedPart& part : cuts.empty() ? std::vector<SavedPart>() : load(job)) {
+    if (std::ranges::none_of(cuts, std::bind_front(&SavedPart::is_of, &part)) || !is_whole(job, part))
+      continue;
     needed.insert(index_of(job, part));
     for (const auto& [name, bytes] : part.files) needed.insert(files_of(job) / name);
     whole.push_back(std::move(part));

@@ -68,10 +68,12 @@ class CheckpointStore {
   // missing.
   void note_timeline(Timeline timeline) { timeline_ = std::make_shared<const Timeline>(std::move(timeline)); }
 
-  // Deletes all but those two cuts, what was salvaged since, and what is held for repairs. It refuses other
-  // attempts from now on, and returns the parts that are whole. Requires: attempts begin in their order.
+  // Deletes all but those three cuts, what has come of the last, what was salvaged, and what is held for
+  // repairs. It refuses other attempts from now on, and returns the parts that are whole. Requires: attempts
+  // begin in their order.
   std::vector<SavedPart> begin_attempt(const std::string& job, const std::string& token,
-                                       const Checkpoint& restore, const Checkpoint& young = {});
+                                       const Checkpoint& restore, const Checkpoint& young = {},
+                                       const Checkpoint& pending = {});
   // The machines for which files are held.
   [[nodiscard]] Names senders(const std::string& job);
 
@@ -82,8 +84,8 @@ class CheckpointStore {
   [[nodiscard]] SavedPart find(const std::string& job, const Checkpoint& checkpoint,
                                std::uint32_t domain) const;
 
-  // Fills in the sizes and hashes of the files of parts that a node here wrote. It reads only the new files
-  // whose hashes they lack. Throws DamagedFile.
+  // Fills in the sizes and hashes of the files of parts that a node here wrote. It reads only the new files.
+  // Throws DamagedFile.
   void measure(const std::string& job, std::vector<SavedPart>& parts);
   // Records parts whose files are here. Throws if one is not, or if the attempt is over.
   void add(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
@@ -149,8 +151,8 @@ class CheckpointStore {
   [[nodiscard]] bool is_of_lost_past(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
   [[nodiscard]] Listed by_index(const std::string& job, const std::vector<SavedPart>& parts) const;
-  std::vector<SavedPart> keep_only(const std::string& job, const Checkpoint& restore,
-                                   const Checkpoint& young);
+  std::vector<SavedPart> keep_only(const std::string& job, const std::vector<Checkpoint>& cuts,
+                                   const Names& files);
   void receive_rest(Connection& sender, const std::string& job, const std::string& name, std::uint64_t bytes);
   // These two require the mutex.
   [[nodiscard]] bool is_held(const std::string& job, const std::string& name) const;

@@ -48,6 +48,7 @@ struct Order {
   Whereabouts whereabouts;
   Checkpoint restore;            // the committed one
   Checkpoint young;              // as in the JobRecord
+  Checkpoint pending;            // newer still, and in no record; see keeper/rules/cuts.hpp
   std::string stopped_because;   // between attempts, for each keeper's EventLog
   bool gave_way = false;         // that was no failure
   bool is_trunk = false;         // it may have groups
@@ -69,7 +70,7 @@ struct Order {
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, inherits_groups,
-           moment, young)
+           moment, young, pending)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";
@@ -89,10 +90,16 @@ struct Layout {
   std::vector<launch::Part> restore;                 // indexed by the domain that saved the part
   std::vector<std::vector<std::uint32_t>> partners;  // by position in the order: who gets each one's copies
   std::vector<Spread> spreads;
-  // These two are for an attempt that begins from Order::young. Each part of the committed checkpoint that
-  // lacks a copy then has a machine, by position, that makes one all the same.
-  bool is_from_young = false;
+  enum class Origin : std::uint8_t { checkpoint, young, pending };
+  Origin origin = Origin::checkpoint;  // which of the order's cuts it restores, if any
+  // If that is not the checkpoint: each part of that which lacks a copy, and the position of a machine that
+  // makes one all the same.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> repairs{};
+
+  [[nodiscard]] bool is_past_checkpoint() const { return origin != Origin::checkpoint; }
+  [[nodiscard]] static const Checkpoint& cut_of(const Order& order, Origin origin) {
+    return origin == Origin::pending ? order.pending : origin == Origin::young ? order.young : order.restore;
+  }
 };
 
 // The part of an attempt's state that changes often.

@@ -94,6 +94,7 @@ struct Share {
   std::vector<launch::Domain> domains;
   HeldParts committed;  // of Order::restore
   HeldParts young;
+  HeldParts pending;
   Names senders;  // the machines whose unfinished repairs it holds
   std::uint64_t domain_memory_bytes = 0;
   bool started = false;
@@ -111,9 +112,9 @@ struct Share {
   bool measured = false;
   Usage usage;
 };
-TROTH_JSON(Share, token, prepared, domains, committed, young, senders, domain_memory_bytes, started, identity,
-           pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage, segments,
-           has_group, is_in_main)
+TROTH_JSON(Share, token, prepared, domains, committed, young, pending, senders, domain_memory_bytes, started,
+           identity, pids, group_pids, restored_tasks, verdict, result, figures, audited, measured, usage,
+           segments, has_group, is_in_main)
 
 struct Report {
   Member member;

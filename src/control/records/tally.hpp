@@ -68,10 +68,11 @@ struct Tally {
   launch::PartProgress parts{};
   std::string note;
   std::int64_t epoch = -1;
-  // One bit for each machine whose parts of `epoch` are audited, synced and copied. A count would be wrong
+  // One bit for each machine whose parts of `epoch` are audited and synced. A count would be wrong
   // while a machine that changed relays is heard through both.
   std::vector<std::uint64_t> safe;
-  bool is_young = false;  // one of those has left out a partner that is still being sent older files
+  bool is_pending = false;  // one of those is still copying them
+  bool is_young = false;    // one of those has left out a partner that is still being sent older files
   std::int64_t failed_epoch = -1;
   std::int64_t uncopied_epoch = -1;  // the latest that failed only when it was to be copied
   double longest_task_seconds = 0;   // of those that are running
@@ -86,7 +87,7 @@ struct Tally {
 TROTH_JSON(Tally, attempt, tasks, task_rate, waiting, ready, memory_bytes, peak_bytes, network_bytes,
            cpu_seconds, work_seconds, fraction, parts, note, epoch, safe, failed_epoch, uncopied_epoch,
            histories_would_fit, histories_would_not_fit, groups, final_epoch, passing_epoch,
-           longest_task_seconds, stillness, is_idle, is_young)
+           longest_task_seconds, stillness, is_idle, is_young, is_pending)
 
 using Tallies = std::map<std::string, Tally>;  // by the attempt's token
 

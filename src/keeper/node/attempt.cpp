@@ -163,6 +163,7 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
   }
   share_.committed = held_of(order_.restore);
   share_.young = held_of(order_.young);
+  share_.pending = held_of(order_.pending);
   share_.senders = prepared_->senders;
   share_.domain_memory_bytes = machine_.shape.domain_memory_bytes;
   share_.prepared = true;
@@ -342,7 +343,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
   } else if (type == "checkpoint") {
     on_checkpoint(domain, message);
   } else if (type == "checkpoint_failed") {
-    on_checkpoint_end(message.at("epoch"), message.at("error"));
+    on_failed_cut(message.at("epoch"), message.at("error"));
   } else if (type == "paused") {
     checkpoint_.final_epoch = message.at("epoch");
   } else if (type == "restored") {

@@ -76,6 +76,12 @@ class Attempt {
     std::map<std::uint32_t, std::uint32_t> awaited;  // domains, with their first nodes
     std::function<void(Json)> then;
   };
+  // Of this machine's parts of one cut.
+  struct Saving {
+    std::size_t synced = 0;
+    std::size_t copied = 0;
+    bool is_audited = false;
+  };
   struct Salvage {
     std::set<std::uint32_t> awaited;  // domains
     std::vector<SavedPart> parts;
@@ -100,7 +106,8 @@ class Attempt {
   void copy_parts();
   void on_salvaged(const Domain& domain, const Json& message);
   void keep_salvage();
-  void on_checkpoint_end(std::int64_t epoch, const std::string& error);
+  void report_cut(std::int64_t epoch);
+  void on_failed_cut(std::int64_t epoch, const std::string& error);
   void on_restore_failed(const Domain& domain, const Json& message);
   void on_unreachable(Domain& domain, std::uint32_t other);
   void accuse(const std::string& other, Duration silence);
@@ -153,9 +160,10 @@ class Attempt {
   Share share_;
   Tally checkpoint_;                                         // the fields about checkpoints
   std::map<std::int64_t, std::vector<SavedPart>> uncopied_;  // by epoch
-  std::map<std::int64_t, std::size_t> copied_;
+  std::map<std::int64_t, Saving> savings_;
   std::set<std::int64_t> young_epochs_;  // whose parts a partner has yet to get
-  std::vector<SavedPart> to_repair_;     // of the checkpoint, if a young cut is restored in its place
+  std::vector<SavedPart> to_repair_;     // of the checkpoint, if a newer cut is restored in its place
+  FileSizes newest_files_;               // that only the pending cut has
   Instant committed_at_;
   std::optional<Salvage> salvage_;
   std::optional<RootExit> root_exit_;  // which then has the only process

@@ -27,9 +27,16 @@ HeldParts Attempt::held_of(const Checkpoint& cut) const {
 }
 
 void Attempt::choose_cut(const Json& packed_layout) {
-  const Checkpoint& cut = packed_layout.at("is_from_young") ? order_.young : order_.restore;
+  for (const SavedPart& part : prepared_->parts) {
+    if (part.is_of(order_.pending)) newest_files_.insert(part.files.begin(), part.files.end());
+  }
+  for (const SavedPart& part : prepared_->parts) {
+    if (part.is_of(order_.restore)) to_repair_.push_back(part);
+    if (part.is_of(order_.pending)) continue;
+    for (const auto& [name, bytes] : part.files) newest_files_.erase(name);
+  }
+  const Checkpoint& cut = Layout::cut_of(order_, packed_layout.at("origin"));
   const auto is_of_other = [&](const SavedPart& part) { return !part.is_of(cut); };
-  std::ranges::copy_if(prepared_->parts, std::back_inserter(to_repair_), is_of_other);
   std::erase_if(prepared_->parts, is_of_other);
   std::erase_if(prepared_->salvaged, is_of_other);
   layout_ = unpack_layout(packed_layout, order_, prepared_->parts);
@@ -47,7 +54,7 @@ void Attempt::repair() {
       if (std::ranges::count(loaded, part.domain, &SavedPart::domain) == 0) loaded.push_back(std::move(part));
     }
   }
-  copier_->inherit(layout_.is_from_young ? to_repair_ : loaded, loaded);
+  copier_->inherit(layout_.is_past_checkpoint() ? to_repair_ : loaded, loaded, std::move(newest_files_));
 }
 
 std::vector<SavedPart> Attempt::parts_to_load(const Domain& domain) const {
@@ -79,7 +86,7 @@ void Attempt::fetch_shared_parts() {
   });
   Json request{{"job", order_.submission.id},
                {"attempt", order_.token},
-               {"checkpoint", layout_.is_from_young ? order_.young : order_.restore},
+               {"checkpoint", Layout::cut_of(order_, layout_.origin)},
                {"address", machine_.self.address}};
   in_background([caller = machine_.caller, sources, request, conclude]() mutable {
     std::vector<SavedPart> parts;
@@ -126,33 +133,47 @@ void Attempt::copy_parts() {
   if (copying_ || uncopied_.empty()) return;
   copying_ = true;
   const auto batch = uncopied_.extract(uncopied_.begin());
-  const auto then = [this, epoch = batch.key(),
-                     count = batch.mapped().size()](const CheckpointCopier::Outcome& outcome) {
+  const std::int64_t epoch = batch.key();
+  const std::size_t count = batch.mapped().size();
+  savings_.erase(savings_.begin(), savings_.lower_bound(epoch));
+  const auto on_synced = [this, epoch, count] {
+    if ((savings_[epoch].synced += count) < domains_.size()) return;
+    audit(Occasion::checkpoint, [this, epoch] {
+      savings_[epoch].is_audited = true;
+      report_cut(epoch);
+    });
+  };
+  const auto then = [this, epoch, count](const CheckpointCopier::Outcome& outcome) {
     const std::string& error = outcome.error;
     copying_ = false;
     if (outcome.is_young) young_epochs_.insert(epoch);
     if (outcome.is_damaged) complain({Trouble::bad_part, error});  // the next attempt loads the other copy
-    copied_.erase(copied_.begin(), copied_.lower_bound(epoch));
-    if (error.empty()) copied_[epoch] += count;
-    if (!error.empty()) {
+    if (error.empty()) {
+      savings_[epoch].copied += count;
+      report_cut(epoch);
+    } else {
       checkpoint_.uncopied_epoch = std::max(checkpoint_.uncopied_epoch, epoch);
-      on_checkpoint_end(epoch, error);
-    } else if (copied_[epoch] == domains_.size()) {
-      audit(Occasion::checkpoint, [this, epoch] {
-        if (!spoiled() && epoch > checkpoint_.epoch) on_checkpoint_end(epoch, "");
-      });
+      on_failed_cut(epoch, error);
     }
     copy_parts();
   };
-  copier_->secure(batch.mapped(), lifetime_.bind(then));
+  copier_->secure(batch.mapped(), lifetime_.bind(on_synced), lifetime_.bind(then));
 }
 
-void Attempt::on_checkpoint_end(std::int64_t epoch, const std::string& error) {
-  if (error.empty()) {
-    mark_safe(checkpoint_, epoch, position_);
-    young_epochs_.erase(young_epochs_.begin(), young_epochs_.lower_bound(epoch));
-    checkpoint_.note.clear();
-  } else if (epoch > signal_.abandoned_epoch) {
+void Attempt::report_cut(std::int64_t epoch) {
+  const Saving& saving = savings_[epoch];
+  if (!saving.is_audited || spoiled() || epoch < checkpoint_.epoch) return;
+  mark_safe(checkpoint_, epoch, position_);
+  // The next tick is soon enough to say so, since it matters only after a loss.
+  checkpoint_.is_pending = saving.copied < domains_.size();
+  if (checkpoint_.is_pending) return;
+  young_epochs_.erase(young_epochs_.begin(), young_epochs_.lower_bound(epoch));
+  checkpoint_.note.clear();
+  events_.on_checkpoint();
+}
+
+void Attempt::on_failed_cut(std::int64_t epoch, const std::string& error) {
+  if (epoch > signal_.abandoned_epoch) {
     checkpoint_.failed_epoch = std::max(checkpoint_.failed_epoch, epoch);
     checkpoint_.note = fmt::format("{} cannot save a checkpoint: {}", machine_.self.name, error);
     log_line(checkpoint_.note);

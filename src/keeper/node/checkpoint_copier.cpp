@@ -4,6 +4,7 @@
 #include <future>
 
 #include "keeper/node/partner.hpp"
+#include "keeper/node/phases.hpp"
 
 namespace troth::keeper {
 
@@ -22,9 +23,8 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
   const Charge charge;
   const std::shared_ptr<CopyPace> pace = std::make_shared<CopyPace>();
 
-  std::mutex turn;                            // held while parts are secured, and guards these four
+  std::mutex turn;                            // held while parts are secured, and guards these three
   std::map<std::uint32_t, FileSizes> synced;  // the files of each domain's last part
-  std::map<std::string, std::string> hashes;  // of files that went ahead of parts which are yet to come
   FileSizes inherited;
   Parts gathered;  // of a cut that some domain has yet to save
 
@@ -52,7 +52,7 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     for (const std::shared_ptr<Partner>& partner : before) partner->cancel();
   }
 
-  void inherit(const Parts& of_checkpoint, const Parts& loaded) {
+  void inherit(const Parts& of_checkpoint, const Parts& loaded, const FileSizes& newest) {
     {
       const std::lock_guard lock(mutex);
       committed = of_checkpoint;
@@ -64,6 +64,7 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     if (!are_same) all.insert(all.end(), loaded.begin(), loaded.end());
     if (all.empty()) return;
     for (const SavedPart& part : all) inherited.insert(part.files.begin(), part.files.end());
+    for (const auto& [name, bytes] : newest) inherited.erase(name);
     const std::future<void> on_disk = std::async(
         std::launch::async, [&] { run_logged([&] { machine.checkpoints.sync(charge.job, all); }); });
     (void)copy(of_checkpoint);
@@ -71,26 +72,37 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
   }
 
   // Returns whether they are young.
-  bool secure(Parts parts) {
+  bool secure(Parts parts, const Action& on_synced) {
     CheckpointStore& store = machine.checkpoints;
     const std::string& job = charge.job;
+    Phases phases;
     FileSizes known;
     for (const auto& [domain, files] : synced) known.insert(files.begin(), files.end());
     std::future<void> files_on_disk =
         std::async(std::launch::async, [&, parts] { store.sync_files(job, parts, known); });
-    use_hashes_of_streams(parts);
     store.measure(job, parts);
     store.add(job, charge.token, parts);
-    std::future<void> indexes_on_disk = std::async(std::launch::async, [&] {
+    std::uint64_t bytes = 0;
+    for (const SavedPart& part : parts) bytes += total_bytes(part.files);
+    phases.end("listing", bytes);
+    std::future<void> all_on_disk = std::async(std::launch::async, [&] {
       store.sync_indexes(job, parts);
       if (synced.empty()) store.sync_folders(job);
+      files_on_disk.get();
+      on_synced();
     });
     gather(parts);
     const bool is_young = !copy(parts);
-    files_on_disk.get();
-    indexes_on_disk.get();
+    phases.end("copying");
+    all_on_disk.get();
+    phases.end("syncing");
     for (const SavedPart& part : parts) synced[part.domain] = part.files;
+    if (is_young) log(fmt::format("cut {} is young", parts.front().epoch), phases);
     return is_young;
+  }
+
+  void log(const std::string& what, const Phases& phases) const {
+    log_line(fmt::format("job {}: attempt {}: {}: {}", charge.job, charge.attempt, what, phases.text()));
   }
 
   void gather(const Parts& parts) {
@@ -98,18 +110,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     gathered.insert(gathered.end(), parts.begin(), parts.end());
     const std::lock_guard lock(mutex);
     if (gathered.size() == charge.domains) latest = std::exchange(gathered, {});
-  }
-
-  // So that a file is read only once.
-  void use_hashes_of_streams(Parts& parts) {
-    std::unique_lock lock(mutex);
-    Partners in_step = partners;
-    std::erase_if(in_step, std::bind_front(&State::is_behind, this));
-    lock.unlock();
-    for (const std::shared_ptr<Partner>& partner : in_step) hashes.merge(partner->streams().take_hashes());
-    for (SavedPart& part : parts) {
-      for (const auto& [name, bytes] : part.files) part.hashes.insert(hashes.extract(name));
-    }
   }
 
   // Returns false if a partner is left out, being behind.
@@ -172,6 +172,9 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
   }
 
   void repair(const std::shared_ptr<Partner>& partner) {
+    Phases phases;
+    const auto end = [&](std::string_view phase) { phases.end(phase, partner->streams().take_sent_bytes()); };
+    std::string outcome = "has caught up";
     { const std::lock_guard until_all_are_asked(turn); }
     std::unique_lock lock(mutex);
     Parts unsent = committed;
@@ -183,15 +186,19 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
         (void)0;  // a newer cut has been committed, and this one deleted
       }
       unsent.clear();
+      end("the checkpoint");
       for (std::uint64_t most = UINT64_MAX;;) {
         const SavedPart piece = hold(partner);
         const std::uint64_t bytes = total_bytes(piece.files);
         if (bytes < least_repair_bytes || bytes > std::exchange(most, bytes / 4 * 3)) break;
         partner->streams().add(piece, Purpose::repair);
         partner->streams().wait();
+        end("later files");
       }
     } catch (const std::exception&) {
-      (void)0;  // if the trouble lasts, copy() meets it too, and turns to another partner
+      // If the trouble lasts, copy() meets it too, and turns to another partner.
+      outcome = "was broken off";
+      end("unfinished");
     }
     const std::lock_guard held(turn);
     lock.lock();
@@ -206,6 +213,8 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
         continue;  // the next cut will say what is wrong
       }
     }
+    end("the rest");
+    log(fmt::format("the repair on {} {}", partner->address(), outcome), phases);
   }
 };
 
@@ -225,11 +234,13 @@ void CheckpointCopier::use_partners(const Names& partners) {
   state_->wanted = partners.size();
 }
 
-void CheckpointCopier::inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded) {
-  queue_.post([state = state_, committed = std::move(committed), loaded = std::move(loaded)] {
+void CheckpointCopier::inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded,
+                               FileSizes newest) {
+  queue_.post([state = state_, committed = std::move(committed), loaded = std::move(loaded),
+               newest = std::move(newest)] {
     const std::lock_guard held(state->turn);
     try {
-      state->inherit(committed, loaded);
+      state->inherit(committed, loaded, newest);
     } catch (const std::exception&) {
       return;  // the first cut will say what is wrong
     }
@@ -245,27 +256,29 @@ void CheckpointCopier::begin(const SavedPart& piece) {
     }
   });
   const std::lock_guard lock(state_->mutex);
-  Purpose purpose = Purpose::first_copy;
   for (std::size_t next = 0; next < std::min(state_->wanted, state_->partners.size()); ++next) {
     if (const std::shared_ptr<Partner>& partner = state_->partners[next]; !state_->is_behind(partner))
-      partner->streams().add(piece, std::exchange(purpose, Purpose::further_copy));
+      partner->streams().add(piece, Purpose::cut);
   }
 }
 
 void CheckpointCopier::follow(const Signal& signal) {
-  state_->pace->hurries = signal.paused;
-  state_->pace->expect_losses(signal.seconds_between_losses);
+  constexpr double most_seconds_between_losses = 60;
+  const double between = signal.seconds_between_losses;
+  state_->pace->hurries = signal.paused || (between > 0 && between < most_seconds_between_losses);
 }
 
-void CheckpointCopier::secure(std::vector<SavedPart> parts, std::function<void(Outcome)> then) {
-  queue_.post([state = state_, parts = std::move(parts), then = std::move(then)] {
-    const std::lock_guard held(state->turn);
-    try {
-      then({.is_young = state->secure(parts)});
-    } catch (const std::exception& error) {
-      then({error.what(), dynamic_cast<const DamagedFile*>(&error) != nullptr});
-    }
-  });
+void CheckpointCopier::secure(std::vector<SavedPart> parts, Action on_synced,
+                              std::function<void(Outcome)> then) {
+  queue_.post(
+      [state = state_, parts = std::move(parts), on_synced = std::move(on_synced), then = std::move(then)] {
+        const std::lock_guard held(state->turn);
+        try {
+          then({.is_young = state->secure(parts, on_synced)});
+        } catch (const std::exception& error) {
+          then({error.what(), dynamic_cast<const DamagedFile*>(&error) != nullptr});
+        }
+      });
 }
 
 }  // namespace troth::keeper

@@ -40,17 +40,18 @@ class CheckpointCopier {
   };
 
   // Syncs and copies parts of earlier attempts: the `committed` ones that are this machine's to repair, and
-  // those that it has `loaded`. They may be the same.
-  void inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded);
+  // those that it has `loaded`. They may be the same. No partner is behind for lack of the `newest` files,
+  // which only a pending cut has.
+  void inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded, FileSizes newest = {});
   // All of these get the next parts. A copy to any other is broken off.
   void use_partners(const Names& partners);
   // `piece` is a part that is still being written, with only the files that have just been finished.
   void begin(const SavedPart& piece);
-  // Records the parts, which are of one cut, here and on the partners. Calls `then` from its thread.
-  // They are on this machine's disk by then.
-  void secure(std::vector<SavedPart> parts, std::function<void(Outcome)> then);
-  // A job that is paused has no use for the network, so its copies need no pace. Frequent losses hasten
-  // repairs.
+  // Records the parts, which are of one cut, here and on the partners. Other threads call `on_synced` once
+  // they are on this machine's disk, if they get so far, and afterwards `then`.
+  void secure(std::vector<SavedPart> parts, Action on_synced, std::function<void(Outcome)> then);
+  // A job that is paused has no use for the network, and one that keeps losing machines needs its cuts more.
+  // So their copies have no pace.
   void follow(const Signal& signal);
 
  private:

@@ -10,8 +10,7 @@ constexpr std::uint32_t most_streams = 16;
 }  // namespace
 
 std::uint64_t FileStreams::pace() const {
-  return pace_->of(burst_bytes_ +
-                   static_cast<std::uint64_t>(static_cast<double>(repair_bytes_) / pace_->repair_slowness));
+  return is_repairing_ ? CopyPace::full_speed : pace_->of(burst_bytes_);
 }
 
 std::size_t FileStreams::streams_wanted() const {
@@ -26,7 +25,8 @@ void FileStreams::add(const SavedPart& piece, Purpose purpose) {
     queue_.emplace_back(SavedPart{.attempt = piece.attempt, .epoch = piece.epoch, .files = {file}}, purpose);
   const std::uint64_t bytes = total_bytes(piece.files);
   unsent_bytes_ += bytes;
-  (purpose == Purpose::repair ? repair_bytes_ : burst_bytes_) += bytes;
+  burst_bytes_ += bytes;
+  is_repairing_ = is_repairing_ || purpose == Purpose::repair;
   start_streams();
   changed_.notify_all();
 }
@@ -44,17 +44,11 @@ void FileStreams::drop_queue() {
   for (const auto& [piece, purpose] : std::exchange(queue_, {})) unsent_bytes_ -= total_bytes(piece.files);
 }
 
-std::map<std::string, std::string> FileStreams::take_hashes() {
-  std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] { return queue_.empty() && sending_ == 0; });
-  return std::exchange(hashes_, {});
-}
-
 void FileStreams::wait() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return queue_.empty() && sending_ == 0; });
-  burst_bytes_ = repair_bytes_ = 0;
-  failed_ = false;
+  burst_bytes_ = 0;
+  is_repairing_ = failed_ = false;
   if (silence_) std::rethrow_exception(std::exchange(silence_, nullptr));
 }
 
@@ -123,13 +117,8 @@ void FileStreams::send(std::shared_ptr<Connection>& partner, const SavedPart& pi
   partner->pace(pace() / streams_wanted());
   const std::uint64_t later_bytes = unsent_bytes_ - total_bytes(piece.files);
   lock.unlock();
-  Checksum checksum;
-  machine_.checkpoints.send_ahead(*partner, job_, token_, piece, later_bytes, [&](std::string_view bytes) {
-    if (purpose == Purpose::first_copy) checksum.add(bytes);
-  });
-  lock.lock();
-  const auto& [name, bytes] = *piece.files.begin();
-  if (checksum.bytes() == bytes) hashes_[name] = checksum.blob().hash;
+  machine_.checkpoints.send_ahead(*partner, job_, token_, piece, later_bytes,
+                                  [this](std::string_view bytes) { sent_bytes_ += bytes.size(); });
 }
 
 }  // namespace troth::keeper

@@ -2,7 +2,6 @@
 // as that needs. Nothing depends on it: a file that does not arrive is sent with its part.
 #pragma once
 
-#include <algorithm>
 #include <condition_variable>
 #include <deque>
 
@@ -22,14 +21,7 @@ struct CopyPace {
     return hurries ? full_speed : launch::copy_pace(bytes);
   }
 
-  // A repair goes out just as the job has all its inputs to fetch again, so it may take up to four times as
-  // long. But it should be over well before the next loss.
-  void expect_losses(double seconds_between) {
-    repair_slowness = seconds_between > 0 ? std::clamp(seconds_between / 5, 1.0, 4.0) : 4;
-  }
-
   std::atomic<bool> hurries = false;
-  std::atomic<double> repair_slowness = 4;
 };
 
 // Any thread may use it. Its own threads keep it until they have been idle for a while.
@@ -43,18 +35,17 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
         address_(std::move(address)),
         pace_(std::move(pace)) {}
 
-  // A repair is of a checkpoint that has lost a copy.
-  enum class Purpose : std::uint8_t { first_copy, further_copy, repair };
+  // A repair is of a checkpoint that has lost a copy, and has no pace.
+  enum class Purpose : std::uint8_t { cut, repair };
   // Queues the files of `piece`, and does not block.
   void add(const SavedPart& piece, Purpose purpose);
-  // Returns when nothing is left to send, with the hashes of the files whose first copies have gone since the
-  // last call.
-  [[nodiscard]] std::map<std::string, std::string> take_hashes();
   // Returns when nothing is left to send. Throws NetworkError if the partner fell silent, since another try
   // would wait as long again.
   void wait();
   // Breaks off what is under way, for good.
   void cancel();
+  // Since the last call.
+  [[nodiscard]] std::uint64_t take_sent_bytes() { return sent_bytes_.exchange(0); }
 
  private:
   // These four require the mutex.
@@ -71,14 +62,14 @@ class FileStreams : public std::enable_shared_from_this<FileStreams> {
   const std::string token_;
   const std::string address_;
   const std::shared_ptr<const CopyPace> pace_;
+  std::atomic<std::uint64_t> sent_bytes_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<std::pair<SavedPart, Purpose>> queue_;  // of one file each
-  std::map<std::string, std::string> hashes_;
   std::uint64_t unsent_bytes_ = 0;
   std::uint64_t burst_bytes_ = 0;  // since the last wait(); these two set the pace
-  std::uint64_t repair_bytes_ = 0;
+  bool is_repairing_ = false;
   std::size_t threads_ = 0;
   std::size_t sending_ = 0;
   std::vector<std::weak_ptr<Connection>> connections_;

@@ -98,7 +98,8 @@ Prepared take_stock(Machine& machine, const Order& order, bool working) {
   Prepared prepared{.folder = machine.work_dir() /
                               fmt::format("{}.{}.{}", job, order.attempt, security::random_hex(4))};
   attempt_step(prepared, [&] {
-    for (SavedPart& part : machine.checkpoints.begin_attempt(job, order.token, order.restore, order.young))
+    for (SavedPart& part :
+         machine.checkpoints.begin_attempt(job, order.token, order.restore, order.young, order.pending))
       (part.base_epoch == 0 ? prepared.parts : prepared.salvaged).push_back(std::move(part));
     prepared.senders = machine.checkpoints.senders(job);
     if (!working) return;

@@ -34,9 +34,8 @@ bool Partner::send_once(const std::vector<SavedPart>& parts,
   if (is_too_much && is_too_much(lacking)) return false;
   if (total_bytes(lacking) >= least_streamed_bytes) {
     connection.reset();
-    streams_->add(
-        {.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
-        parts.front().token != token_ ? FileStreams::Purpose::repair : FileStreams::Purpose::further_copy);
+    streams_->add({.attempt = parts.front().attempt, .epoch = parts.front().epoch, .files = lacking},
+                  parts.front().token != token_ ? FileStreams::Purpose::repair : FileStreams::Purpose::cut);
     streams_->wait();
     connection = connect();
     lacking = CheckpointStore::offer(*connection, job_, token_, parts);

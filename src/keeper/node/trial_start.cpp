@@ -15,7 +15,7 @@ Order trial_order(const Machine& machine, Order job) {
   job.submission.checkpoints = job.submission.trace = job.is_trunk = false;
   job.submission.sources.clear();  // only tasks read them, and their jobs may not be done
   job.attempt = 1;
-  job.restore = job.young = {};
+  job.restore = job.young = job.pending = {};
   job.machines = {"", machine.self.name};
   job.boots = {"", machine.self.boot};
   job.working = 2;

@@ -52,10 +52,16 @@ void drop_checkpoint(JobRecord& record) {
   record.checkpoint_seconds = 0;
 }
 
+bool Cuts::is_pending(const Tally& tally, std::size_t machines) const {
+  return tally.epoch > settled_epoch_ && tally.is_pending &&
+         (all_safe(tally, machines) || (planted<"pending-cut-unaudited"> && all_safe(tally, machines - 1)));
+}
+
 bool Cuts::is_safe(const Tally& tally, std::size_t machines) const {
   return (tally.epoch > settled_epoch_ || promotes(tally)) &&
-         (all_safe(tally, machines) ||
-          (planted<"young-cut-unaudited"> && tally.is_young && all_safe(tally, machines - 1)));
+         (!tally.is_pending || planted<"pending-cut-committed">)&&(
+             all_safe(tally, machines) ||
+             (planted<"young-cut-unaudited"> && tally.is_young && all_safe(tally, machines - 1)));
 }
 
 // A checkpoint passes running tasks, so by itself it shows nothing. But work that rests, as for a message,

@@ -4,6 +4,10 @@
 // A job's cut is *young* if some machine has left out a partner that still lacks its older files. The catalog
 // names it beside the checkpoint, and the next cut may begin. It is *promoted* to be the checkpoint if its
 // copies are made before a newer cut is heard of. See journal/young-cuts.md.
+//
+// Before either, a cut is *pending*: every machine has saved and audited it, but copies are on their way.
+// Only the coordinator's memory has it, and nothing is deleted for it. A loss needs only the lost machine's
+// copy, so the next attempt tries it first. See journal/pending-cuts.md.
 #pragma once
 
 #include "control/records.hpp"
@@ -24,13 +28,22 @@ void record_cut(JobRecord& record, const Checkpoint& cut, bool is_young);
 void drop_young_cut(JobRecord& record);
 void drop_checkpoint(JobRecord& record);
 
+// With the figures that a JobRecord has for its newest cut.
+struct PendingCut {
+  Checkpoint cut;
+  double seconds = 0;
+  double at = 0;
+  Effort effort;
+};
+
 class Cuts {
  public:
   explicit Cuts(Instant began = {}, std::int64_t settled_epoch = -1)
       : saved_at_(began), settled_epoch_(settled_epoch) {}
 
-  // These two speak of a cut that is neither recorded nor abandoned, or is ready to be promoted.
+  // These three speak of a cut that is neither recorded nor abandoned, or is ready to be promoted.
   [[nodiscard]] bool has_failed(const Tally& tally) const { return tally.failed_epoch > settled_epoch_; }
+  [[nodiscard]] bool is_pending(const Tally& tally, std::size_t machines) const;
   [[nodiscard]] bool is_safe(const Tally& tally, std::size_t machines) const;
   void abandon(std::int64_t epoch, Signal& signal) { signal.abandoned_epoch = settled_epoch_ = epoch; }
   [[nodiscard]] bool promotes(const Tally& tally) const {

@@ -77,6 +77,7 @@ Partners previous_partners(const std::vector<PreparedMachine>& machines) {
         add(position, holder->second);
     }
   };
+  add_holders(&Share::pending);
   add_holders(&Share::young);
   for (std::uint32_t position = 0; position < machines.size(); ++position) {
     for (const std::string& name : machines[position].share->senders) {
@@ -107,7 +108,8 @@ void list_repairs(Layout& layout, std::uint32_t parts, const std::vector<Prepare
 }  // namespace
 
 Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts) {
+                   const std::vector<PreparedMachine>& machines, std::uint32_t young_parts,
+                   std::uint32_t pending_parts) {
   Layout layout{.attempt = attempt, .key = std::move(key)};
   Names names;
   Names failure_domains;
@@ -116,11 +118,17 @@ Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
     failure_domains.push_back(failure_domain);
     layout.domains.insert(layout.domains.end(), share->domains.begin(), share->domains.end());
   }
-  layout.is_from_young = young_parts > 0 && !planted<"young-cut-ignored"> &&
-                         restore(layout, young_parts, machines, &Share::young);
-  if (!layout.is_from_young) (void)restore(layout, parts, machines, &Share::committed);
+  if (pending_parts > 0 && !planted<"pending-cut-ignored"> &&
+      restore(layout, pending_parts, machines, &Share::pending)) {
+    layout.origin = Layout::Origin::pending;
+  } else if (young_parts > 0 && !planted<"young-cut-ignored"> &&
+             restore(layout, young_parts, machines, &Share::young)) {
+    layout.origin = Layout::Origin::young;
+  } else {
+    (void)restore(layout, parts, machines, &Share::committed);
+  }
   layout.partners = choose_partners(names, previous_partners(machines), failure_domains);
-  if (layout.is_from_young) list_repairs(layout, parts, machines);
+  if (layout.is_past_checkpoint()) list_repairs(layout, parts, machines);
   return layout;
 }
 

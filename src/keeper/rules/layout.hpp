@@ -11,10 +11,10 @@ struct PreparedMachine {
   const Share* share;  // with no domains, if it only holds copies
 };
 
-// `machines` are in the order's order, and `parts` is of the checkpoint. It restores the young cut if each of
-// its `young_parts` has a copy on a machine that works, or else the checkpoint if that is so whole, or else
-// nothing.
+// `machines` are in the order's order, and `parts` is of the checkpoint. It restores the newest cut of which
+// each part has a copy on a machine that works, or else nothing.
 [[nodiscard]] Layout make_layout(std::uint32_t attempt, std::string key, std::uint32_t parts,
-                                 const std::vector<PreparedMachine>& machines, std::uint32_t young_parts = 0);
+                                 const std::vector<PreparedMachine>& machines, std::uint32_t young_parts = 0,
+                                 std::uint32_t pending_parts = 0);
 
 }  // namespace troth::keeper

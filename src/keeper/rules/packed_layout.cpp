@@ -64,7 +64,7 @@ Json pack_layout(const Layout& layout) {
           {"first_manifest", layout.restore.empty() ? "" : layout.restore.front().manifest},
           {"partners", steps_of(layout.partners)},
           {"spreads", layout.spreads},
-          {"is_from_young", layout.is_from_young},
+          {"origin", layout.origin},
           {"repairs", layout.repairs}};
 }
 
@@ -72,7 +72,7 @@ Layout unpack_layout(const Json& packed, const Order& order, const std::vector<S
   Layout layout{.attempt = packed.at("attempt"), .key = packed.at("key")};
   layout.partners = partners_from(packed.at("partners"));
   packed.at("spreads").get_to(layout.spreads);
-  packed.at("is_from_young").get_to(layout.is_from_young);
+  packed.at("origin").get_to(layout.origin);
   packed.at("repairs").get_to(layout.repairs);
   const Json& addresses = packed.at("addresses");
   std::size_t position = 0;

@@ -39,16 +39,26 @@ Tally with_spent_of(const Tally& earlier, Tally tally) {
 }
 
 CurrentAttempt::CurrentAttempt(Leadership& leadership, const Order& order, const Effort& checkpoint,
-                               bool on_trial)
+                               const PendingCut& pending, bool on_trial)
     : leadership_(leadership),
       run_(leadership.roster, order),
       signal_{.attempt = order.attempt, .committed = order.restore, .young = order.young},
       progress_(checkpoint),
-      on_trial_(on_trial) {}
+      on_trial_(on_trial),
+      pending_(pending) {}
 
 void CurrentAttempt::hear(const Tally& tally) {
   tally_ = with_spent_of(tally_, tally);
   progress_.note(tally_, now());
+  if (!on_trial_ && cuts_.is_pending(tally_, order().working) && pending_.cut != latest_cut().cut)
+    pending_ = latest_cut();
+}
+
+PendingCut CurrentAttempt::latest_cut() const {
+  return {{order().attempt, tally_.epoch, domains_, order().token},
+          restored_seconds_ + std::chrono::duration<double>(now() - began_).count(),
+          unix_seconds(),
+          progress_.total()};
 }
 
 void CurrentAttempt::publish_signal() {
@@ -79,10 +89,12 @@ std::string CurrentAttempt::await_prepared() {
 
 void CurrentAttempt::lay_out(const Layout& layout, const JobRecord& record) {
   restores_ = !layout.restore.empty();
-  is_from_young_ = layout.is_from_young;
+  is_from_young_ = layout.is_past_checkpoint();
   signal_.young = record.young.cut;
-  progress_ = JobProgress(record.checkpoint_effort);
-  if (restores_) restored_seconds_ = record.checkpoint_seconds;
+  const bool is_from_pending = layout.origin == Layout::Origin::pending;
+  if (!is_from_pending) drop_pending();
+  progress_ = JobProgress(is_from_pending ? pending_.effort : record.checkpoint_effort);
+  if (restores_) restored_seconds_ = is_from_pending ? pending_.seconds : record.checkpoint_seconds;
   domains_ = static_cast<std::uint32_t>(layout.domains.size());
   leadership_.tree.publish(board_key(layout_prefix, order().submission.id), pack_layout(layout));
 }
@@ -159,12 +171,14 @@ bool CurrentAttempt::has_cut_to_commit() const {
 }
 
 bool CurrentAttempt::commit(JobRecord& record) {
-  record_cut(record, {order().attempt, tally_.epoch, domains_, order().token}, tally_.is_young);
+  const PendingCut latest = latest_cut();
+  drop_pending();
+  record_cut(record, latest.cut, tally_.is_young);
   if (!cuts_.promotes(tally_)) {
     record.checkpoint_working = order().working;
-    record.checkpoint_seconds = restored_seconds_ + std::chrono::duration<double>(now() - began_).count();
-    record.checkpoint_at = unix_seconds();
-    record.checkpoint_effort = progress_.total();
+    record.checkpoint_seconds = latest.seconds;
+    record.checkpoint_at = latest.at;
+    record.checkpoint_effort = latest.effort;
     record.identity = identity_;
     failed_to_save_ = false;
     // A cut begins after the last was recorded, but perhaps before later results of groups come. A paused

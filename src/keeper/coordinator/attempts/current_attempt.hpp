@@ -25,7 +25,8 @@ class CurrentAttempt {
   };
 
   // One that is `on_trial` begins from the root, although the job's checkpoint is further on.
-  CurrentAttempt(Leadership& leadership, const Order& order, const Effort& checkpoint, bool on_trial);
+  CurrentAttempt(Leadership& leadership, const Order& order, const Effort& checkpoint,
+                 const PendingCut& pending, bool on_trial);
 
   [[nodiscard]] const Run& run() const { return run_; }
   [[nodiscard]] const Order& order() const { return run_.order(); }
@@ -43,7 +44,6 @@ class CurrentAttempt {
   [[nodiscard]] const std::string& moving_problem() const { return moving_problem_; }
   // These two return what it still waits for, or "".
   [[nodiscard]] std::string await_prepared();
-  // `record` has the figures of the cut that it restores.
   void lay_out(const Layout& layout, const JobRecord& record);
   [[nodiscard]] std::string await_started();
   void note_started(std::string identity, double seconds_between_losses);
@@ -66,6 +66,9 @@ class CurrentAttempt {
   void ask_for_audits();
 
   // Its checkpoints.
+  // Its own, or the one that it was given until a cut overtakes that; or none.
+  [[nodiscard]] const PendingCut& pending() const { return pending_; }
+  void drop_pending() { pending_ = {}; }
   [[nodiscard]] bool should_regain_histories() const;
   [[nodiscard]] bool has_failed_cut() const { return cuts_.has_failed(tally_); }
   // Returns whether another spare is worth a new attempt, which loses little only at the first failure.
@@ -105,6 +108,7 @@ class CurrentAttempt {
 
  private:
   [[nodiscard]] bool is_audited_but_for_root() const;
+  [[nodiscard]] PendingCut latest_cut() const;
   void examine_straggler(const std::string& machine, bool Share::*step);
   bool follow(Cuts::Outcome outcome, const std::optional<Demand>& asked);
 
@@ -127,6 +131,7 @@ class CurrentAttempt {
   std::optional<Instant> running_since_;
 
   Cuts cuts_{began_};
+  PendingCut pending_;
   Instant committed_at_;
   bool failed_to_save_ = false;     // since its last checkpoint
   std::uint64_t groups_given_ = 0;  // at least, by the time that its last cut was recorded

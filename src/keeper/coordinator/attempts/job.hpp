@@ -198,6 +198,7 @@ class Job {
   [[nodiscard]] bool awaits_earlier_nodes();
   void lay_out();
   [[nodiscard]] bool spares_checkpoint();
+  [[nodiscard]] bool loses_machines_for_good() const;
   bool awaits_checkpoint(bool lacks_only_young);
   bool check_identities();
   void settle_checkpoint();
@@ -242,6 +243,7 @@ class Job {
   std::set<std::string> earlier_;  // those of earlier attempts, until their nodes are known to have stopped
   bool knows_earlier_ = !inherited_;  // otherwise an earlier coordinator may have run it anywhere
   Names checkpointed_on_;             // the machines that may have parts of the latest checkpoint
+  PendingCut pending_;                // between attempts
   Shelter shelter_;
   Placement placement_;
   RestartPolicy restarts_{record_, placement_};

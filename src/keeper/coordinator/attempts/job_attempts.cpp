@@ -7,6 +7,7 @@
 #include <regex>
 #include <sstream>
 
+#include "base/plant.hpp"
 #include "keeper/coordinator/attempts/job.hpp"
 #include "launch/resuming.hpp"
 
@@ -83,6 +84,9 @@ void Job::begin_attempt(Placement::Choice choice) {
   Order order = whole_order();
   order.machines = std::move(choice.machines);
   order.working = choice.working;
+  // With no checkpoint, the catalog does not know which nodes may load a cut.
+  if (record_.checkpoint.attempt == 0) pending_ = {};
+  order.pending = pending_.cut;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
   order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_unsaved_groups());
   const Names with_groups = machines_with_groups();
@@ -109,8 +113,8 @@ void Job::begin_attempt(Placement::Choice choice) {
   order.narrowings = record_.narrowings;
   order.token = security::random_hex(8);
   record_.state = "running";
-  current_ =
-      std::make_unique<CurrentAttempt>(leadership_, order, record_.checkpoint_effort, choice.from_root);
+  current_ = std::make_unique<CurrentAttempt>(leadership_, order, record_.checkpoint_effort, pending_,
+                                              choice.from_root);
   record_.cores = current_->run().cores(own_machines());
   waiting_ = "starting an attempt";
   log_line(
@@ -197,6 +201,7 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       break;
     case Step::restart_from_commit:
       drop_young_cut(record_);
+      if (!planted<"bad-pending-cut-kept">) current_->drop_pending();
       break;
     case Step::restart_from_root:
       drop_checkpoint(record_);
@@ -238,15 +243,26 @@ void Job::lay_out() {
   if (current_->is_on_trial()) {
     layout = {
         .attempt = layout.attempt, .key = layout.key, .domains = layout.domains, .partners = layout.partners};
-  } else if (run.order().restore.attempt > 0 && !layout.is_from_young &&
+  } else if (run.order().restore.attempt > 0 && !layout.is_past_checkpoint() &&
              awaits_checkpoint(!layout.restore.empty())) {
     return;
   }
-  if (!layout.restore.empty() && !layout.is_from_young) drop_young_cut(record_);
-  layout.restore.empty()
-      ? history().note_origin(0, 0)
-      : history().note_origin(record_.checkpoints, record_.checkpoint_at, layout.is_from_young);
+  if (!layout.restore.empty() && !layout.is_past_checkpoint()) drop_young_cut(record_);
+  const double cut_at = layout.origin == Layout::Origin::pending ? pending_.at : record_.checkpoint_at;
+  layout.restore.empty() ? history().note_origin(0, 0)
+                         : history().note_origin(record_.checkpoints, cut_at, layout.is_past_checkpoint());
   current_->lay_out(layout, record_);
+}
+
+// Just one has gone since the young cut, so this is no power cut. And one that went before has now been away
+// for about as long as the job would wait for this one.
+bool Job::loses_machines_for_good() const {
+  const auto gone_since = [this](double at) {
+    return std::ranges::count_if(leadership_.roster.entries(), [at](const auto& each) {
+      return each.second.is_given_up() && each.second.given_up_at > at;
+    });
+  };
+  return gone_since(record_.checkpoint_at) == 1 && gone_since(record_.young.committed_at) > 1;
 }
 
 // A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
@@ -255,7 +271,9 @@ bool Job::awaits_checkpoint(bool lacks_only_young) {
   const bool has_young = record_.young.cut.attempt != 0;
   const std::chrono::duration<double> at_stake(record_.checkpoint_seconds -
                                                (lacks_only_young ? record_.young.committed_seconds : 0));
-  if (lacks_only_young && (!has_young || at_stake.count() < least_awaited_young_seconds)) return false;
+  if (lacks_only_young && (!has_young || at_stake.count() < least_awaited_young_seconds ||
+                           (!root_at_ && loses_machines_for_good())))
+    return false;
   const char* const outcome = lacks_only_young ? "goes back to an earlier one" : "starts from its root";
   const Roster& roster = leadership_.roster;
   const std::size_t up = roster.count_up();
@@ -423,6 +441,7 @@ void Job::close_attempt(const Ending& ending) {
   if ((current_->is_laid_out() && !current_->is_on_trial()) || !placement_.has_preference())
     placement_.prefer(current_->order().machines, current_->order().working);
   if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->order().token);
+  pending_ = current_->pending();
   current_.reset();
   result_.reset();
   delivery_.reset();

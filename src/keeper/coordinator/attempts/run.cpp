@@ -59,7 +59,8 @@ Layout Run::lay_out(std::string key) const {
   std::vector<PreparedMachine> machines;
   for (const std::string& name : order_.machines)
     machines.push_back({name, roster_.find(name)->report.member.failure_domain, share_of(machines.size())});
-  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines, order_.young.parts);
+  return make_layout(order_.attempt, std::move(key), order_.restore.parts, machines, order_.young.parts,
+                     order_.pending.parts);
 }
 
 Names Run::identities() const {
