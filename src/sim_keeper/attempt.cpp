@@ -25,6 +25,7 @@ void Attempt::prepare() {
   begin(dice().up_to(50ms), [this] {
     share_.committed = keeper_.parts.held_of(order_.submission.id, order_.restore);
     share_.young = keeper_.parts.held_of(order_.submission.id, order_.young);
+    share_.pending = keeper_.parts.held_of(order_.submission.id, order_.pending);
     if (position_ < order_.working) {
       try {
         keeper_.files.obtain(order_.submission.program.hash, order_.holders);
@@ -48,9 +49,7 @@ void Attempt::follow_layout(const Json& packed) {
   if (position_ >= order_.working) return;
   begin(dice().up_to(dice().one_in(10) ? 4s : 50ms), [this] {
     const std::vector<launch::Part>& restore = layout_.restore;
-    const Checkpoint cut = restore.empty()         ? Checkpoint()
-                           : layout_.is_from_young ? order_.young
-                                                   : order_.restore;
+    const Checkpoint cut = restore.empty() ? Checkpoint() : Layout::cut_of(order_, layout_.origin);
     std::vector<Part> loaded = keeper_.parts.of(order_.submission.id, cut);
     std::erase_if(loaded, [&](const Part& part) { return restore.at(part.domain).domain != position_; });
     if (std::ssize(loaded) < std::ranges::count(restore, position_, &launch::Part::domain))
@@ -82,7 +81,7 @@ void Attempt::repair(const std::vector<Part>& committed, const std::vector<Part>
 
 // A checkpoint that a young cut has overtaken must get its copies back all the same.
 void Attempt::check_repairs() const {
-  if (!layout_.is_from_young || order_.working < order_.machines.size() || order_.working == 1) return;
+  if (!layout_.is_past_checkpoint() || order_.working < order_.machines.size() || order_.working == 1) return;
   std::map<std::uint32_t, unsigned> copies;
   for (std::size_t position = 0; position < order_.working; ++position) {
     for (const launch::Part& part : peer(position)->share_.committed.parts) ++copies[part.domain];
@@ -102,7 +101,7 @@ void Attempt::start_nodes(const Checkpoint& cut) {
   if (position_ > 0) return;
   monitor.on_start_from(order_, cut);
   // Some are such that no other copy would do, as when a task does not repeat itself.
-  if (layout_.is_from_young && (cut.attempt + cut.epoch) % 5 == 0) {
+  if (layout_.is_past_checkpoint() && (cut.attempt + cut.epoch) % 5 == 0) {
     monitor.count("bad young cuts");
     share_.verdict = {Trouble::bad_part, "a task has diverged", whole_checkpoint};
   }
@@ -146,12 +145,18 @@ bool Attempt::copy(const Part& part) const {
 void Attempt::save(const Part& part) {
   keeper_.parts.add(order_.submission.id, order_.token, part);
   const std::int64_t epoch = part.checkpoint.epoch;
+  if (epoch > tally_.epoch) {
+    mark_safe(tally_, epoch, position_);
+    tally_.is_pending = true;
+  }
+  if (dice().one_in(4)) sleep_for(dice().up_to(3s));
+  if (is_over_) return;
   const bool is_young = is_repairing_;
   if (is_young) uncopied_ = part;
   if (!is_young && !copy(part)) {
     tally_.failed_epoch = tally_.uncopied_epoch = std::max(tally_.failed_epoch, epoch);
-  } else if (epoch > tally_.epoch) {
-    mark_safe(tally_, epoch, position_);
+  } else if (epoch == tally_.epoch) {
+    tally_.is_pending = false;
     tally_.is_young = is_young;
   }
   keeper_.send_tallies();

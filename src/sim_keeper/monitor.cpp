@@ -149,7 +149,11 @@ void Monitor::note_erasure(const std::string& id) {
 }
 
 void Monitor::on_start_from(const Order& order, const Checkpoint& cut) {
-  if (order.young.attempt != 0)
+  if (order.pending.attempt != 0) {
+    count(cut == order.pending ? "starts from a pending cut" : "starts behind a pending cut");
+    check_young(order.pending);
+  }
+  if (order.young.attempt != 0 && (cut != order.pending || cut.attempt == 0))
     count(cut == order.young ? "starts from a young cut" : "starts behind a young cut");
   const auto life = lives_.find(order.life);
   if (life != lives_.end() && life->second.record.checkpoint == order.restore &&

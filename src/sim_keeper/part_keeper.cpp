@@ -33,8 +33,9 @@ void PartKeeper::erase(const std::string& job, const std::function<bool(const Ch
 
 void PartKeeper::begin_attempt(const Order& order) {
   tokens_[order.submission.id] = order.token;
-  erase(order.submission.id,
-        [&](const Checkpoint& cut) { return cut != order.restore && cut != order.young; });
+  erase(order.submission.id, [&](const Checkpoint& cut) {
+    return cut != order.restore && cut != order.young && cut != order.pending;
+  });
 }
 
 void PartKeeper::add(const std::string& job, const std::string& token, const Part& part) {

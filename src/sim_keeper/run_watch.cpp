@@ -103,7 +103,10 @@ void RunWatch::check_start_from(const Order& order, const Checkpoint& cut) const
     return is_sound(name) &&
            std::count(order.machines.begin(), order.machines.begin() + order.working, name) > 0;
   };
-  if (cut != order.young && is_whole(order.young, works))
+  if (cut != order.pending && is_whole(order.pending, works))
+    violation(
+        fmt::format("I4: job {} goes back behind its pending cut, which is whole", order.submission.id));
+  if (cut != order.young && (cut != order.pending || cut.attempt == 0) && is_whole(order.young, works))
     violation(fmt::format("I4: job {} goes back behind its young cut, which is whole", order.submission.id));
   if (cut.attempt == 0 && is_whole(order.restore, is_sound))
     violation(fmt::format("G4: job {} starts from its root, although its checkpoint is whole",

@@ -26,5 +26,6 @@ class ReplayTest(unittest.TestCase):
         counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 100).splitlines())
         for event in ("checkpoints", "disks changed", "emitted files", "go back", "holds", "jobs cancelled",
                       "jobs deleted", "jobs done", "machines let go", "messages", "promotions",
-                      "starts from a young cut", "starts behind a young cut"):
+                      "starts from a young cut", "starts behind a young cut", "starts from a pending cut",
+                      "starts behind a pending cut"):
             self.assertIn(event, counts)

@@ -1,7 +1,9 @@
-"""Faults that come while a repair is under way, and the job has only young cuts. Thin links make that last."""
+"""Faults that come while a repair is under way, and the job has only young cuts, or while a cut is pending.
+Thin links make those last."""
 
 import signal
 import time
+from collections import Counter
 
 from clients import load
 from cluster import eventually
@@ -22,19 +24,15 @@ def thin_links(stage: Stage, megabits: int) -> None:
         stage.cluster.disturbed.add(machine)
 
 
-class Repair:
-    """A job that has lost one machine to that fault, and has made young cuts since."""
+class Hoard:
+    """A job that holds values on every machine, and has a checkpoint of them."""
 
-    def __init__(self, stage: Stage, fault: Fault, rounds: int = 160, megabits: int = 24) -> None:
+    def __init__(self, stage: Stage, rounds: int) -> None:
         self.stage, self.live = stage, list(stage.machines)
         job = stage.job("hoard", rounds, width=MEBIBYTES_EACH * len(stage.machines), nap_ms=100)
         self.name = stage.start(job)
         stage.reaches(self.name, "tasks", job.width + 10)
         stage.reaches(self.name, "checkpoints", self.look()["checkpoints"] + 2)
-        thin_links(stage, megabits)
-        self.first_lost = self.bystander()
-        self.attempt = self.strike(fault, self.first_lost)
-        self.await_young_cuts()
 
     def look(self) -> Json:
         """As a coordinator has it."""
@@ -50,8 +48,8 @@ class Repair:
     def heirs(self) -> list[Machine]:
         return [machine for machine in self.live if machine.has_last_copy(self.name, self.live)]
 
-    def bystander(self) -> Machine:
-        spared = {*self.heirs(), self.stage.cluster.coordinator()}
+    def bystander(self, *others: Machine) -> Machine:
+        spared = {*others, *self.heirs(), self.stage.cluster.coordinator()}
         return self.stage.rng.choice([machine for machine in self.live if machine not in spared])
 
     def strike(self, fault: Fault, victim: Machine) -> Json:
@@ -67,6 +65,21 @@ class Repair:
 
         self.stage.expect("G6.advances", eventually(later, pause=0.05), f"{self.name} never ran again")
         return later()[0]
+
+    def finish(self) -> None:
+        self.stage.cluster.heal()
+        self.stage.finish(self.name)
+
+
+class Repair(Hoard):
+    """One that has lost a machine to that fault, and has made young cuts since."""
+
+    def __init__(self, stage: Stage, fault: Fault, rounds: int = 160, megabits: int = 24) -> None:
+        super().__init__(stage, rounds)
+        thin_links(stage, megabits)
+        self.first_lost = self.bystander()
+        self.attempt = self.strike(fault, self.first_lost)
+        self.await_young_cuts()
 
     def await_young_cuts(self) -> None:
         self.stage.reaches(self.name, "tasks", self.look()["tasks"] + 4)
@@ -93,10 +106,6 @@ class Repair:
             self.stage.cluster.restart(late)
         self.expect_new_work_in(self.attempt_after(self.attempt["attempt"]))
         self.finish()
-
-    def finish(self) -> None:
-        self.stage.cluster.heal()
-        self.stage.finish(self.name)
 
 
 @slow_repair
@@ -141,6 +150,50 @@ def play_heir_lost(stage: Stage) -> None:
     attempt = repair.attempt_after(last)
     stage.expect("G4.resumes", attempt["restored_tasks"] >= repair.attempt["restored_tasks"], attempt)
     repair.finish()
+
+
+@slow_repair
+def play_heir_lost_for_good(stage: Stage) -> None:
+    """The heir goes with over 15 s of young cuts. The first machine has not come back, so nobody waits for this one."""
+    repair = Repair(stage, stage.faults.power_loss, rounds=500, megabits=8)
+    heir = repair.heirs()[0]
+    eventually(lambda: not repair.heirs(), 120, pause=0.005)
+    attempt = repair.strike(stage.faults.power_loss, heir)
+    waits = [each for each in repair.look()["history"] if "unless they return" in (each["ended_because"] or "")]
+    stage.expect("G4.young", not waits and attempt["restored_tasks"] >= repair.attempt["restored_tasks"], waits)
+    repair.finish()
+
+
+@slow_repair
+def play_loss_in_copy(stage: Stage) -> None:
+    """A cut waits for one machine's copy. It is restored if another machine is lost, and passed over if that one is."""
+    run = Hoard(stage, rounds=160)
+    slow = run.bystander()
+    slow.throttle(2)
+    stage.cluster.disturbed.add(slow)
+
+    def awaited_cut() -> tuple[int, ...] | None:
+        held = [machine.parts(run.name) for machine in run.live]
+        cut = max(part[:2] for parts in held for part in parts)
+        copies = Counter(part for parts in held for part in parts if part[:2] == cut)
+        lone = [part for part, count in copies.items() if count == 1]
+        is_awaited = len(copies) == len(run.live) and len(lone) == 1 and lone[0] in slow.parts(run.name)
+        return cut if is_awaited else None
+
+    def is_known_to_wait() -> bool:
+        before.update(run.look())
+        cut = awaited_cut()
+        if cut:
+            stage.reaches(run.name, "tasks", before["tasks"] + 2 * len(run.live))
+        return cut is not None and cut == awaited_cut()
+
+    before: Json = {}
+    stage.expect("G6.advances", eventually(is_known_to_wait), "no cut waited for the thin link")
+    victim = slow if stage.seed % 2 == 0 else run.bystander(slow)
+    attempt = run.strike(stage.faults.power_loss, victim)
+    is_newer = "young_cut" in attempt or attempt["checkpoint"] > before["checkpoints"]
+    stage.expect("G4.young", attempt["restored_tasks"] > 0 and (is_newer or victim is slow), attempt)
+    run.finish()
 
 
 @slow_repair

@@ -17,9 +17,10 @@ class Copier : public InScratchFolder {
  protected:
   Copier() { machine.checkpoints.begin_attempt("job", "token", {}); }
 
-  std::future<std::string> secure(const SavedPart& part) {
+  std::future<std::string> secure(
+      const SavedPart& part, const Action& on_synced = [] {}) {
     const auto outcome = std::make_shared<std::promise<std::string>>();
-    copier.secure({part}, [outcome](const CheckpointCopier::Outcome& end) {
+    copier.secure({part}, on_synced, [outcome](const CheckpointCopier::Outcome& end) {
       outcome->set_value(end.is_young ? "young" : end.error);
     });
     return outcome->get_future();
@@ -67,8 +68,7 @@ TEST_F(Copier, LeavesAPartnerThatIsReplacedWhileFilesAreOnTheirWay) {
   EXPECT_FALSE(is_called(partner, {}));
 }
 
-// Its hash is of the bytes that the partner got, so what happens to the file after that is found.
-TEST_F(Copier, ReadsAFileOnlyAsItSendsIt) {
+TEST_F(Copier, ListsAndHashesAPartBeforeItsPartnerHasAnswered) {
   CheckpointStore theirs(dir / "theirs");
   theirs.begin_attempt("job", "token", {});
   std::string bytes((std::size_t{3} << 20) + 1, '\0');
@@ -76,11 +76,14 @@ TEST_F(Copier, ReadsAFileOnlyAsItSendsIt) {
   replace_file(files / "large", bytes);
   const SavedPart part{.attempt = 1, .epoch = 1, .token = "token", .files = {{"large", bytes.size()}}};
   copier.begin(part);
+  std::promise<void> synced;
+  std::future<std::string> error = secure(part, [&] { synced.set_value(); });
+  synced.get_future().get();
+  EXPECT_EQ(machine.checkpoints.parts_of("job", {1, 1, 1, "token"}).size(), 1U);
+
   Connection stream(tls, next_caller(partner));
   theirs.receive(stream, stream.receive());
-
   replace_file(files / "large", std::string(bytes.size(), 'x'));
-  std::future<std::string> error = secure(part);
   Connection offer(tls, next_caller(partner));
   theirs.receive(offer, offer.receive());
   ASSERT_EQ(error.get(), "");
@@ -88,6 +91,21 @@ TEST_F(Copier, ReadsAFileOnlyAsItSendsIt) {
   const SavedPart listed = theirs.find("job", {.attempt = 1, .epoch = 1}, 0);
   EXPECT_TRUE(theirs.check("job", listed, "large"));
   EXPECT_FALSE(machine.checkpoints.check("job", listed, "large"));
+}
+
+TEST_F(Copier, LeavesOutNoPartnerForTheFilesOfAPendingCut) {
+  CheckpointStore theirs(dir / "theirs");
+  theirs.begin_attempt("job", "token", {});
+  replace_file(files / "newest", std::string(std::size_t{2} << 20, 'x'));
+  const SavedPart loaded{.epoch = 7, .token = "earlier", .files = {{"newest", std::size_t{2} << 20}}};
+  machine.checkpoints.add("job", "token", {loaded});
+  copier.inherit({}, {loaded}, loaded.files);
+  std::future<std::string> error =
+      secure({.attempt = 1, .epoch = 1, .token = "token", .files = {{"newest", 0}}});
+  Connection offer(tls, next_caller(partner));
+  for (int part = 0; part < 2; ++part) theirs.receive(offer, offer.receive());
+  EXPECT_EQ(error.get(), "");
+  EXPECT_EQ(theirs.parts_of("job", {0, 7, 1, "earlier"}).size(), 1U);
 }
 
 TEST_F(Copier, LeavesOutAPartnerThatIsBehindAndThenGivesItTheLatestPart) {

@@ -167,6 +167,18 @@ TEST_F(Checkpoints, AYoungCutIsKeptBesideTheCheckpoint) {
   EXPECT_EQ(store.begin_attempt("job", "third", committed).size(), 1U);
 }
 
+TEST_F(Checkpoints, WhatHasComeOfAPendingCutStaysUntilANewerCutIsRecorded) {
+  store.begin_attempt("job", "first", {});
+  for (const std::int64_t epoch : {1, 2}) save(store, "first", epoch);
+  send_ahead(2, "ahead");
+  const Checkpoint committed{1, 1, 1, "first"};
+  EXPECT_EQ(store.begin_attempt("job", "second", committed, {}, {1, 2, 1, "first"}).size(), 2U);
+  store.collect("job", {.attempt = 2, .committed = committed});
+  EXPECT_TRUE(has("manifest-1") && has("manifest-2") && has("ahead"));
+  store.collect("job", {.attempt = 2, .committed = committed, .young = {2, 1, 1, "second"}});
+  EXPECT_FALSE(has("manifest-2") || has("ahead"));
+}
+
 TEST_F(Checkpoints, ARepairGoesOnFromItsLastByteInTheNextAttempt) {
   CheckpointStore heir(dir / "heir");
   heir.begin_attempt("job", "second", {});
