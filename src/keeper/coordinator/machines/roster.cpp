@@ -406,7 +406,7 @@ bool Roster::is_retiring(const std::string& name) const {
 bool Roster::is_leaving(const std::string& name) const {
   if (!is_retiring(name)) return false;
   if (const Entry* const entry = find(name);
-      entry != nullptr && free_boots_.contains(entry->report.member.boot))
+      name == departing() || (entry != nullptr && free_boots_.contains(entry->report.member.boot)))
     return true;
   // While its copies have nowhere to go, they count. If one machine stays, it shares them with one that has
   // notice.
