@@ -149,7 +149,7 @@ void Attempt::save(const Part& part) {
     mark_safe(tally_, epoch, position_);
     tally_.is_pending = true;
   }
-  if (dice().one_in(4)) sleep_for(dice().up_to(3s));
+  if (has_thin_link_) sleep_for(dice().up_to(8s));
   if (is_over_) return;
   const bool is_young = is_repairing_;
   if (is_young) uncopied_ = part;

@@ -76,6 +76,7 @@ Order Job::whole_order() const {
           .whereabouts = whereabouts(),
           .restore = record_.checkpoint,
           .young = record_.young.cut,
+          .pending = pending_.cut,
           .is_trunk = allows_groups(),
           .moment = leadership_.ledger.moment()};
 }
@@ -84,9 +85,6 @@ void Job::begin_attempt(Placement::Choice choice) {
   Order order = whole_order();
   order.machines = std::move(choice.machines);
   order.working = choice.working;
-  // With no checkpoint, the catalog does not know which nodes may load a cut.
-  if (record_.checkpoint.attempt == 0) pending_ = {};
-  order.pending = pending_.cut;
   order.has_mail = count_letters(false) + count_letters(true) > 0;
   order.is_trunk = order.is_trunk && (order.working > 1 || crew_.exists() || has_unsaved_groups());
   const Names with_groups = machines_with_groups();
@@ -441,7 +439,8 @@ void Job::close_attempt(const Ending& ending) {
   if ((current_->is_laid_out() && !current_->is_on_trial()) || !placement_.has_preference())
     placement_.prefer(current_->order().machines, current_->order().working);
   if (!std::exchange(record_.segments, {}).empty()) leadership_.abandon_segments(current_->order().token);
-  pending_ = current_->pending();
+  // With no checkpoint, the catalog does not know which nodes may load a cut.
+  pending_ = record_.checkpoint.attempt != 0 ? current_->pending() : PendingCut();
   current_.reset();
   result_.reset();
   delivery_.reset();
