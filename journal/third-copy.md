@@ -1,5 +1,7 @@
 # A third copy, and no scattering
 
+**It has been deleted,** since [on real machines](repairs-on-real-machines.md) it only slowed cuts. [The patch](../experiments/third-copy.patch) brings it back.
+
 ## The problem
 
 One heir has the last copy of two parts until it has sent both over its one link. With [young cuts](young-cuts.md) the job advances meanwhile, but the heir's loss sends it to its root, and nothing commits while some repair is always under way.

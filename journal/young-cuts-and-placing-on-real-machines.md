@@ -33,7 +33,7 @@ The noise used up the time, so the second question is not answered, nor the gain
 2. **Young cuts saved little.** The first attempt saved 2.2 million tasks, and the third to sixth 1.1, 0.4, 0.7 and 0.1. The old code repeated only 1.5 million a loss, although it saved almost none, so part of that is the job's slow pace after a restart.
 3. **The last attempt took 250 s, against 206,** for the same work on the same 22 machines. It keeps a third copy for two minutes, and cuts more often. The set's drift may also explain it.
 
-None of these was traced, since keepers log neither a repair nor a young cut. That comes first, and then a run with no third copy.
+None of these was traced, since keepers log neither a repair nor a young cut. [That has since been done.](repairs-on-real-machines.md)
 A loss was noticed in 0.75 to 1.05 s, and every node ran again 0.6 to 1.1 s later.
 
 **A wrong guess:** that stand-ins with thin links model this. There every attempt saved most of its work, with a loss every 4 s.

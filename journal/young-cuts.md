@@ -55,10 +55,9 @@ It now waits for the young cut for as long as that would cost, if that is over 1
 
 ## What is left
 
-- An heir that is lost after it has repaired the checkpoint, and before it has caught up, takes the young cut with it. If losses have outrun repairs for long, that checkpoint is old. [The third copy](third-copy.md) is there to bring commits back.
+- An heir that is lost after it has repaired the checkpoint, and before it has caught up, takes the young cut with it. If losses have outrun repairs for long, that checkpoint is old. [A third copy](third-copy.md) did not bring commits back, and [quicker repairs](repairs-on-real-machines.md) did.
 - A hold or a drain waits for the repair, and a stopped job's young cut is not copied again as machines leave.
 - A group's cuts still wait for its repair. That holds up only that group.
-- None of this has run on real machines.
 
 ## The checks
 
