@@ -154,11 +154,12 @@ class GroupTest(EventTest):
 
     def test_a_group_that_waits_for_a_machine_leaves_a_time_left(self) -> None:
         job = self.start_groups(3, steps=12_000, tells=1)
-        before = eventually("an end is foreseen", lambda: self.job(job)["seconds_left"])
+        eventually("an end is foreseen", lambda: self.job(job)["seconds_left"])
         self.kill_machines(machine := "m1" if self.status()["coordinator"] == "m2" else "m2")
         self.await_event(f"1 group stopped: {machine} was lost")
         self.await_text("#jobs", "2 running", " left")
-        self.assertGreater(eventually("another is foreseen", lambda: self.job(job)["seconds_left"]), before)
+        # A group sleeps for 120 s, and two must now take turns. A busy host can only add to that.
+        self.assertGreater(eventually("another is foreseen", lambda: self.job(job)["seconds_left"]), 1.5 * 120)
 
     def test_the_count_of_tasks_never_falls(self) -> None:
         self.up(2)
