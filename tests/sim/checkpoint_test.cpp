@@ -91,6 +91,7 @@ task<Count> await_late(future<Count> time) {
 }
 
 Count copy_at_once(Count time) { return time; }
+future<Count> copy_by_a_child(future<Count> time) { return spawn<copy_at_once>(time); }
 
 template <auto Copy>
 future<Count> read_and_copy(Count previous) {
@@ -117,6 +118,12 @@ TEST(CheckpointTrap, ATaskOfTheOldEpochIsSentAValueOfTheNew) {
   Settings settings = often_restored(3);
   settings.network.longest_delay = 2ms;
   expect_restores(settings, chain_of_copies<copy_at_once>());
+}
+
+// Its own domain attaches, so the value comes by another path than to a subscriber.
+TEST(CheckpointTrap, ATaskOfTheOldEpochAsksForAValueOfTheNew) {
+  const Program program = program_of<copy_in_turn<copy_by_a_child>>(links, 7 * links + 1);
+  expect_restores(often_restored(3), delaying(program, Topic::question, 300us));
 }
 
 TEST(CheckpointTrap, ATaskOfTheOldEpochLoadsAValueOfTheNewFromSharedMemory) {
