@@ -65,3 +65,41 @@ None of these was timed by itself.
 | conda-forge's packages are installed beside the other stages | Every stage used to wait for them: 64 s with the download. |
 
 A wrong guess: that the conda stages miss the cache, since each clone installs their compilers anew. The files keep their packages' times, and three sources hit from a second path with both compilers.
+
+## A host that stalls
+
+CI refused c341a142 after 2,104 s, with five suites failed. Their logs all lie within nine minutes, in which a cluster took up to 30 s to elect a coordinator.
+
+**Wrong guess: that we had flooded the disk.** The builds leave 6 GB of dirty pages, and the host wrote 5 GB in 10 s. In the next run the test phase wrote 30 to 140 MB/s and discarded about 700 MB/s,
+mostly etcd's unwritten logs, with the disk idle for over half of the time. But it asks for about 1,000 flushes a second, so it depends wholly on their latency. These are the whole host's figures, with other builds beside.
+No test was measured by itself.
+
+**What we saw instead.** In that run the hypervisor began to take a quarter to two fifths of the CPUs' time. Flushes fell to 130 a second with the disk busy for most of the time, and the load rose to 350.
+`perf` put 37% of all samples at the kernel's lock on the list of tasks, in `clone` and `exit`, and 16% in flushing other CPUs' TLBs. Over half of the former were Troth's: a keeper started and ended a thread for
+every call and every answer, some from its loop. Keepers then fell silent for seconds, as in the refused run's logs. A slow disk alone never silenced one. That the refused run had this cause is likely, and not shown.
+
+| Change | Its own gain | Weighed |
+|---|---|---|
+| A thread waits 3 s for more work | One test of salvage starts 373 tasks in place of 1,276, in the same CPU time. With 43% stolen, the lock had about 1% of the samples, under another mix of work. | A pool of fixed size would deadlock, since pieces of work wait for each other. |
+| The tests' `TMPDIR` is an ext4 on a loop device in memory | The host's disk saw no flush from a minute of 20 tests. At most 4 GB were in use. | On tmpfs Troth counts checkpoints as memory and evicts nothing, so the tests would differ. |
+
+`tests/support/with-stalling-disk` reproduced three of the failures, with 0.3 or 0.7 s. The busy host showed the rest.
+
+| Failure | Cause | Mend |
+|---|---|---|
+| `lives_departures`, `ready` | It gave a healing catalog 10 s, and then said nothing. | It waits until its timeout, and says if that was not enough. |
+| `keepers_left_out` | `rekey` ended once the catalog was open, though its `forget` had timed out halfway. | It finishes the `forget`. |
+| `lives_requests` | The test's relay swallowed "working", so the command went round it. | The relay passes that on, and the command knows no other address. |
+| `long_tasks`, `cluster_salvage`, and retiring all of etcd | `up` ran out of its 60 s, and `retire` of the test's 80, while both were getting on. | None but the two above. |
+| `cluster_retire` | A new coordinator gives the last one 200 ms to answer, and `retire` gave up on a machine that was down for a moment. | It waits up to 30 s while that keeper answers. |
+| `catalog_databases` | [A record was lost](bugs/old-page-beside-laggards.md) if etcd had held an election. | Laggards of an earlier term vote. |
+| `cluster_half_broken` | The test took a node's pid between two attempts. | It waits for one, as 35 other places now do. |
+| `dashboard_truth_Group` | It compared an estimate with the job's first, which load had tripled. | It compares with the groups' own length. |
+
+Three tests had been changed to take chance out of them.
+
+- `account_patrol` slept past the tick of a file's time. That hid a fault: a write in that tick, or between the hash and the index, was never seen. The index is now dated just before its youngest file, which is so read once more. A second file that changes in that gap still waits for the reading of every six hours.
+- `debugging_Report` keeps its longer job, but the report [asks for 25 looks again](why-a-job-is-slow.md).
+- `restores_outlook` spares the coordinator, rightly. The record of losses only sets the pace of a new job's cuts, and a job's own losses do outlast the coordinator, which now has a test.
+
+**The longest test before the clusters** was `sim_plants`, at 384 s. Its named test had ceased to catch `message-without-epoch`, and the search found it at seed 1,531 of 2,000. A new test does at seed 3.
