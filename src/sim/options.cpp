@@ -12,13 +12,14 @@ void add_time(CLI::App& command, const std::string& name, Duration& time, const 
       ->check(CLI::Range(0.0, 1e9));
 }
 
-// Only the first three are fitted to measurements; docs/testing.md has them.
+// Only the virtual machines are fitted to measurements; docs/testing.md has them.
 void choose_kind(Settings& settings, const std::string& kind) {
   settings.task_overhead = 6us;
   settings.wake_time = 40us;
   settings.commit_time = 20ms;
   settings.copies_take_time = true;
-  if (kind == "virtual" || kind == "noisy" || kind == "shared" || kind == "tunnelled") {
+  if (kind == "virtual" || kind == "noisy" || kind == "shared" || kind == "tunnelled" ||
+      kind == "contended") {
     settings.speed_spread = 0.4;
     settings.network = {.latency = 750us,
                         .mean_jitter = 750us,
@@ -40,7 +41,7 @@ void choose_kind(Settings& settings, const std::string& kind) {
       settings.network.stalls = {
           .share = 0.012, .spread = 4, .mean = 2500us, .noisy_factor = 5, .spell = 8s, .stops_tasks = true};
     }
-    if (kind == "tunnelled") {
+    if (kind == "tunnelled" || kind == "contended") {
       // The link's queue takes the place of some of the jitter, and of the pair's limit.
       NetworkModel& network = settings.network;
       network.has_one_queue = true;
@@ -50,6 +51,15 @@ void choose_kind(Settings& settings, const std::string& kind) {
       network.packet_cost = 20us;
       network.pipes = {.near_bytes_per_nanosecond = 0.14, .buffer_bytes = 2 << 20};
       settings.speed_spread = 0.2;
+    }
+    if (kind == "contended") {
+      settings.network.stalls = {.share = 0.16,
+                                 .spread = 2,
+                                 .mean = 10ms,
+                                 .noisy_one_in = 6,
+                                 .noisy_factor = 6,
+                                 .spell = 30s,
+                                 .stops_tasks = true};
     }
   } else if (kind == "ethernet") {
     settings.network = {.latency = 20us,
@@ -71,7 +81,7 @@ void add_cluster_options(CLI::App& command, Settings& settings) {
       .add_option_function<std::string>(
           "--cluster", [&settings](const std::string& kind) { choose_kind(settings, kind); },
           "The machines and their network; the options below change single figures")
-      ->check(CLI::IsMember({"virtual", "noisy", "shared", "tunnelled", "ethernet", "rdma"}));
+      ->check(CLI::IsMember({"virtual", "noisy", "shared", "tunnelled", "contended", "ethernet", "rdma"}));
   command.add_option("--machines", settings.domains, "Domains")->check(CLI::Range(1, 4000));
   command.add_option("--nodes", settings.shape.nodes, "Nodes on each machine")->check(CLI::Range(1, 64));
   command.add_option("--workers", settings.shape.workers, "Workers on each node")->check(CLI::Range(1, 256));

@@ -50,8 +50,10 @@ struct PeerLoads {
   alignas(64) std::atomic<std::uint32_t> grain_nanoseconds{2'000'000};
   std::atomic<std::uint32_t> picoseconds_a_byte{0};
   std::atomic<std::uint32_t> round_trip_nanoseconds{0};
+  std::atomic<std::uint32_t> resting{0};  // how many of `shares` say so
   std::atomic<bool> has_priorities{false};
   std::atomic<bool> places_afar{false};  // this domain has sent a task to a place that may be declined
+  std::atomic<bool> spreads{false};      // it has sent away one that had no place
   std::atomic<float> busy{0};  // the share of their time that this domain's workers have lately worked
   // How many more families may be sent. Work earns them, which bounds the cost of wrong estimates.
   alignas(64) std::atomic<std::int32_t> moves{0};

@@ -35,6 +35,7 @@ constexpr std::uint64_t bind_afresh = 16;
 // The sums of an answer.
 constexpr std::size_t domains_that_place = 0;
 constexpr std::size_t domains_that_worked = 1;
+constexpr std::size_t domains_that_spread = 2;
 
 // A domain's part of an answer's items. Its proposals follow.
 struct SurveyRow {
@@ -81,9 +82,11 @@ void MachineSurvey::tend(Instant now) {
 void MachineSurvey::ask() {
   next_wave_ = Instant::max();
   const bool reports = domain_.clock.now() >= next_reports_;
-  const bool ranks = probing_ && choice_->has_room_to_choose() && domain_.bindings.in_use();
+  const bool ranks =
+      probing_ && choice_->has_room_to_choose() && (habits_.spreads || domain_.bindings.in_use());
+  const bool probes = ranks || (probing_ && habits_.places);
   ByteWriter out;
-  out.put((reports ? wants_reports : 0) | (probing_ ? probe_round_trips : 0) | (ranks ? probe_lateness : 0) |
+  out.put((reports ? wants_reports : 0) | (probes ? probe_round_trips : 0) | (ranks ? probe_lateness : 0) |
           (has_news_ ? has_choice : 0) | (rebinds_ ? bind_afresh : 0));
   out.put_all(std::exchange(verdicts_, {}));
   if (has_news_) {
@@ -109,6 +112,7 @@ void MachineSurvey::on_question(const Words& question) {
   const auto shares = in.get_all<std::vector<PlaceShare>>();
   for (std::size_t index = 0; index < shares.size(); ++index)
     domain_.peer_loads.shares.at(index).store(shares[index], relaxed);
+  domain_.peer_loads.resting.store(std::ranges::count_if(shares, &PlaceShare::rests), relaxed);
   for (const Tier tier : {Tier::soon, Tier::later})
     domain_.bindings.seat(tier, in.get_all<std::vector<std::uint16_t>>());
   if ((flags & bind_afresh) != 0) domain_.bindings.forget();
@@ -145,6 +149,7 @@ Answer MachineSurvey::own_answer() {
   Answer answer{.items = in_words(out)};
   const bool places = domain_.peer_loads.places_afar.load(relaxed) || domain_.bindings.in_use();
   answer.sums[domains_that_place] = places ? 1 : 0;
+  answer.sums[domains_that_spread] = domain_.peer_loads.spreads.load(relaxed) ? 1 : 0;
   // A job may begin with one long task, and is ranked meanwhile.
   const bool worked =
       busy_.seen != busy_before || (domain_.bindings.in_use() && !domain_.scheduler.all_asleep());
@@ -183,13 +188,15 @@ std::vector<std::uint32_t> MachineSurvey::later_places() const {
 
 void MachineSurvey::choose(std::span<const MachineReport> reports, const Answer& answer) {
   next_reports_ = domain_.clock.now() + interval_;
-  probing_ = answer.sums[domains_that_place] != 0 && answer.sums[domains_that_worked] != 0;
+  habits_ = {.places = answer.sums[domains_that_place] != 0,
+             .spreads = answer.sums[domains_that_spread] != 0 && !domain_.bindings.in_use()};
+  probing_ = (habits_.places || habits_.spreads) && answer.sums[domains_that_worked] != 0;
   if (!probing_) return;
   const bool resumes = std::exchange(resumes_, false) && domain_.bindings.in_use();
   // Those of the first surveys will be bound afresh.
   if (surveys_to_rebind_ == 0 && choice_->has_room_to_choose()) choice_->note_held(later_places());
   if (resumes) choice_->resume();
-  has_news_ = choice_->update(reports) || resumes;
+  has_news_ = choice_->update(reports, habits_) || resumes;
   if (surveys_to_rebind_ == 0 || !domain_.bindings.in_use()) return;
   if (--surveys_to_rebind_ != 0) {
     // Seats are hard to lose, so none is given on a first impression.

@@ -1,4 +1,4 @@
-// Follows the machines as they change, in a job that places tasks on several.
+// Follows the machines as they change, in a job whose tasks are placed on several, by it or by the runtime.
 //
 // A few times a second a wave gathers each domain's lateness, round trips, task times, load and memory, and
 // its proposed bindings. Domain 0 gives the figures to a MachineChoice. The next wave carries the verdicts on
@@ -68,6 +68,7 @@ class MachineSurvey {
   bool resumes_;          // the first choice after a restore is still to come
   bool rebinds_ = false;  // with the next wave
   bool probing_ = true;
+  Habits habits_;
   bool has_news_ = false;  // the choice has changed since the last wave
 };
 

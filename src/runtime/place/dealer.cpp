@@ -217,8 +217,9 @@ void Dealer::await_timing(std::uint32_t number, bool is_patient) const {
 // `step` of those after the last.
 std::optional<DomainIndex> Dealer::next_taker(const TaskSpec& spec, std::uint32_t width, std::uint32_t step) {
   const Topology& topology = domain_.attempt.topology;
+  const PeerLoads& loads = domain_.peer_loads;
   const auto workers_of = [&](DomainIndex machine) {
-    return topology.shape(machine).nodes * topology.shape(machine).workers;
+    return loads.share(machine).rests() ? 0 : topology.shape(machine).nodes * topology.shape(machine).workers;
   };
   const double workers = domain_.scheduler.workers();
   const double blind_share = std::min(1.0, workers / Rules::shortest_blind_run);
@@ -227,7 +228,7 @@ std::optional<DomainIndex> Dealer::next_taker(const TaskSpec& spec, std::uint32_
     room_ = workers_of(*taker_);
     step = 1;
   }
-  const double all = workers * topology.domains();
+  const double all = workers * (topology.domains() - loads.resting.load(relaxed));
   const double laps = std::ceil(width * blind_share / (all * Rules::longest_run));
   const double share = width != 0 ? std::min(1.0, step * all * laps / width) : blind_share;
   while (room_ < share / 2) {
@@ -235,7 +236,6 @@ std::optional<DomainIndex> Dealer::next_taker(const TaskSpec& spec, std::uint32_
     room_ += workers_of(*taker_);
   }
   room_ -= share;
-  const PeerLoads& loads = domain_.peer_loads;
   return loads.standing(*taker_).short_of_memory != 0 || loads.share(*taker_).is_dropped() ? std::nullopt
                                                                                            : taker_;
 }

@@ -47,6 +47,12 @@ constexpr double tenure = 0.9;
 constexpr double holder_handicap = 0.5;
 // Some hosts hold up a machine's packets and not its threads.
 constexpr double round_trip_weight = 1.0 / 16;
+// A machine rests if it is this many times as noisy as the quietest quarter, and until it is `rested` of
+// that.
+constexpr double noisy_to_rest = 1.5;
+constexpr double rested = 0.85;
+// The others take its bytes as well as its work, so they stay at least half, and are at most this busy.
+constexpr double most_busy_beside_rest = 0.4;
 
 double median(std::vector<double> values, double otherwise) {
   if (values.empty()) return otherwise;
@@ -93,15 +99,17 @@ void MachineChoice::resume() {
   reports_needed_ = reports_after_resuming;
 }
 
-bool MachineChoice::update(std::span<const MachineReport> reports) {
+bool MachineChoice::update(std::span<const MachineReport> reports, Habits habits) {
   ++updates_;
   estimate(reports);
-  drop_crippled(reports);
+  // Otherwise machines run tasks of very different kinds, whose times say nothing about them.
+  if (habits.places) drop_crippled(reports);
   has_room_ = finds_room(reports);
-  Seats seats = has_room_ ? choose_seats(reports) : Seats{};
+  rest_noisy(reports, has_room_ && habits.spreads);
+  Seats seats = has_room_ && !habits.spreads ? choose_seats(reports) : Seats{};
   const bool reseated = seats != seats_;
   seats_ = std::move(seats);
-  return choose_shares(reports) || reseated;
+  return choose_shares(reports, habits.places) || reseated;
 }
 
 void MachineChoice::estimate(std::span<const MachineReport> reports) {
@@ -169,12 +177,29 @@ bool MachineChoice::finds_room(std::span<const MachineReport> reports) const {
          busy < static_cast<double>(reports.size()) * (has_tiers() ? most_busy_to_go_on : most_busy_to_begin);
 }
 
+double MachineChoice::Machine::noise() const { return lateness + round_trip_weight * round_trip; }
+
+void MachineChoice::rest_noisy(std::span<const MachineReport> reports, bool may_rest) {
+  std::vector<std::pair<double, Machine*>> ranked;
+  for (Machine& machine : machines_) {
+    ranked.emplace_back(machine.noise() / (machine.rests ? rested : 1), &machine);
+    may_rest = may_rest && machine.lateness_reports != 0;
+  }
+  std::ranges::sort(ranked);
+  double busy = 0;
+  for (const MachineReport& report : reports) busy += report.busy / whole;
+  const double needed = std::max(static_cast<double>(ranked.size()) / 2, busy / most_busy_beside_rest);
+  const double limit = noisy_to_rest * ranked[ranked.size() / 4].first;
+  for (double rank = 0; const auto& [noise, machine] : ranked)
+    machine->rests = rank++ >= needed && may_rest && noise > limit;
+}
+
 void MachineChoice::rank_for(Tier tier, std::span<DomainIndex> candidates) const {
   std::vector<double> scores;
   scores.reserve(machines_.size());
   for (const Machine& machine : machines_) {
     const double handicap = tier == Tier::soon ? holder_handicap * machine.held : 0;
-    scores.push_back((machine.lateness + round_trip_weight * machine.round_trip) * (1 + handicap));
+    scores.push_back(machine.noise() * (1 + handicap));
   }
   for (const DomainIndex index : seats(tier)) scores[index] *= tenure;
   std::ranges::stable_sort(candidates, {}, [&](DomainIndex index) { return scores[index]; });
@@ -218,7 +243,7 @@ MachineChoice::Seats MachineChoice::choose_seats(std::span<const MachineReport> 
           reseat(seats_[1], std::span(ranked).subspan(end - later, later))};
 }
 
-bool MachineChoice::choose_shares(std::span<const MachineReport> reports) {
+bool MachineChoice::choose_shares(std::span<const MachineReport> reports, bool may_decline) {
   std::vector<double> speeds;
   double busy = 0;
   for (const DomainIndex index : in_play_) {
@@ -229,11 +254,14 @@ bool MachineChoice::choose_shares(std::span<const MachineReport> reports) {
   const double usual_busy = busy / static_cast<double>(std::max<std::size_t>(speeds.size(), 1));
   const double usual_speed = -median(std::move(speeds), -1);
   bool changed = false;
-  for (const DomainIndex index : in_play_) {
-    const PlaceShare share{.declined = machines_[index].dropped
-                                           ? PlaceShare::whole
-                                           : share_for_speed(index, reports[index], usual_speed, usual_busy),
-                           .stands_in = 1};
+  for (DomainIndex index = 0; index < machines_.size(); ++index) {
+    using enum PlaceShare::Use;
+    const Machine& machine = machines_[index];
+    PlaceShare share{.use = machine.rests ? resting : machine.in_play ? full : none_yet};
+    if (machine.in_play && may_decline) {
+      share.declined = machine.dropped ? PlaceShare::whole
+                                       : share_for_speed(index, reports[index], usual_speed, usual_busy);
+    }
     changed = std::exchange(shares_[index], share) != share || changed;
   }
   return changed;

@@ -6,7 +6,10 @@
 // noisiest. That changes only where new places go. Declining moves places away from their values, so it is
 // kept for a machine that is crippled, or slow and overworked.
 //
-// journal/following-quiet-machines.md has the measurements.
+// In a job whose tasks have no places, the machines that are much noisier than the rest *rest*, as far as the
+// others have room.
+//
+// journal/following-quiet-machines.md and journal/the-unhinted-chain.md have the measurements.
 #pragma once
 
 #include <array>
@@ -29,6 +32,12 @@ struct MachineReport {
   std::uint8_t memory_used = 0;
 };
 
+// What a job does with its machines.
+struct Habits {
+  bool places = true;    // it gives tasks places on several
+  bool spreads = false;  // the runtime places its tasks, and none is in a tier
+};
+
 class MachineChoice {
  public:
   explicit MachineChoice(std::size_t machines);
@@ -39,19 +48,22 @@ class MachineChoice {
   void resume();
   void unseat_all() { seats_ = {}; }
   // Takes a report for each machine. Returns true if a share or a seat changed.
-  bool update(std::span<const MachineReport> reports);
+  bool update(std::span<const MachineReport> reports, Habits habits = {});
   [[nodiscard]] std::span<const PlaceShare> shares() const { return shares_; }
   // Empty if the tier is best dealt to all machines.
   [[nodiscard]] std::span<const DomainIndex> seats(Tier tier) const {
     return seats_[static_cast<std::size_t>(tier)];
   }
-  // Whether lateness could make a difference to the seats.
+  // Whether lateness could make a difference.
   [[nodiscard]] bool has_room_to_choose() const { return has_room_; }
 
  private:
   struct Machine {
+    [[nodiscard]] double noise() const;
+
     bool in_play = false;  // the job has given it work
     bool dropped = false;
+    bool rests = false;
     double slowness = 1;  // its tasks' time over the median machine's
     double delay = 0;     // nanoseconds that a chain spends on its way through
     double lateness = 0;
@@ -65,9 +77,10 @@ class MachineChoice {
   void estimate(std::span<const MachineReport> reports);
   void drop_crippled(std::span<const MachineReport> reports);
   [[nodiscard]] bool finds_room(std::span<const MachineReport> reports) const;
+  void rest_noisy(std::span<const MachineReport> reports, bool may_rest);
   void rank_for(Tier tier, std::span<DomainIndex> candidates) const;
   [[nodiscard]] Seats choose_seats(std::span<const MachineReport> reports) const;
-  bool choose_shares(std::span<const MachineReport> reports);
+  bool choose_shares(std::span<const MachineReport> reports, bool may_decline);
   [[nodiscard]] std::uint8_t share_for_speed(std::size_t index, const MachineReport& report,
                                              double usual_speed, double usual_busy) const;
 

@@ -35,6 +35,8 @@ struct PlaceRules {
   // So many siblings that begin with one input go to one machine. So many of a task's inputs are compared.
   static constexpr std::uint32_t families_a_draw = 2;
   static constexpr std::uint32_t most_compared = 4;
+  // So many siblings in a row go to one machine when theirs rests.
+  static constexpr std::uint32_t neighbours_that_leave = 16;
   // For a task's own cost to the runtime, and so that no estimate is 0.
   static constexpr std::uint32_t overhead_nanoseconds = 100;
 };

@@ -37,6 +37,13 @@ bool is_tied_to_input(const Domain& domain, const KindRecord& kind) {
          PlaceRules::work_for_transfer * domain.peer_loads.nanoseconds_to_move(bytes) > work;
 }
 
+// Whether it waits for another machine, and then spawns. So a chain would go on crossing to wherever it runs.
+bool goes_on_from_afar(const Domain& domain, Task& task, std::uint64_t family) {
+  const auto is_absent = [](const Waiter& input) { return input.cell->away && !input.cell->is_set(); };
+  return family >= KindRecord::slight_nanoseconds && domain.kinds[task.spec.kind].spawns.load(relaxed) &&
+         std::ranges::any_of(task.waiters(), is_absent);
+}
+
 std::uint64_t lot_of(const Cell& cell) { return child_name(hash_of(cell.address), 0) >> 16; }
 
 }  // namespace
@@ -77,8 +84,14 @@ void Placer::choose(Task& parent, Task& child, const hints* wishes) {
   std::optional<DomainIndex> start = dealer_.place(child, family);
   if (!start && reads_afar) start = gather(parent, child);
   if (!start) start = scatter(parent, child, family);
-  const bool may_go = start && start != domain_.index && domain_.logical_machines.contains(spec.team, *start);
-  return may_go ? *start : domain_.index;
+  PeerLoads& loads = domain_.peer_loads;
+  if (loads.share(start.value_or(domain_.index)).rests() &&
+      (start || goes_on_from_afar(domain_, child, family)))
+    start = draw(spec, parent.spec.name + spec.ordinal / PlaceRules::neighbours_that_leave);
+  if (!start || start == domain_.index || !domain_.logical_machines.contains(spec.team, *start))
+    return domain_.index;
+  if (!loads.spreads.load(relaxed)) loads.spreads.store(true, relaxed);
+  return *start;
 }
 
 // Gives the child its depth, and returns the work of its family, which it adds to the parent's.
@@ -125,7 +138,7 @@ DomainIndex Placer::taker_of(Team team, troth::place where, DomainIndex named, b
   DomainIndex taker = named;
   for (int tries = 0; tries < most_declines; ++tries) {
     const PlaceShare share = loads.share(taker);
-    if (dice % PlaceShare::whole >= share.declined && (taker == named || share.stands_in != 0))
+    if (dice % PlaceShare::whole >= share.declined && (taker == named || share.use == PlaceShare::Use::full))
       return loads.standing(taker).short_of_memory != 0 ? named : taker;
     taker = logical_machines.locate(team, on_machine(dice >> 32)).domain;
     dice = child_name(dice, 0);
@@ -162,7 +175,7 @@ std::optional<DomainIndex> Placer::scatter(Task& parent, Task& child, std::uint6
   if (!kind.spawns.load(relaxed) ||
       family / PlaceRules::grains_for_family < loads.grain_nanoseconds.load(relaxed))
     return std::nullopt;
-  if (!std::exchange(segment_.kept_large, true)) {
+  if (!std::exchange(segment_.kept_large, true) && !loads.share(domain_.index).rests()) {
     dealer_.keep_chain();
     return std::nullopt;
   }
@@ -187,7 +200,12 @@ std::optional<DomainIndex> Placer::scatter(Task& parent, Task& child, std::uint6
 }
 
 DomainIndex Placer::draw(const TaskSpec& child, std::uint64_t lot) const {
-  const DomainIndex drawn = home_of(child.team, on_node(lot));
+  DomainIndex drawn = home_of(child.team, on_node(lot));
+  // A lot keeps its machine while others begin and cease to rest.
+  for (int tries = 0; tries < most_declines && domain_.peer_loads.share(drawn).rests(); ++tries) {
+    lot = child_name(lot, 0);
+    drawn = home_of(child.team, on_node(lot));
+  }
   return domain_.peer_loads.standing(drawn).short_of_memory != 0 ? domain_.index : drawn;
 }
 

@@ -5,12 +5,10 @@
 //
 // 1. Deal: a task follows a chain of its siblings, or begins one; see dealer.hpp.
 // 2. Gather: a task goes to a structure that it walks, or to where the readers of a heavy value meet.
-// 3. Scatter: a family that is worth several trips goes to a machine drawn by its first input, and smaller
-// ones
-//    stay with their parent. So most values are read where they were made. A parent keeps its first large
-//    child.
+// 3. Scatter: a family that is worth several trips goes to a machine drawn by its first input. Its parent
+//    keeps the first of those, and all smaller ones. So most values are read where they were made.
 // 4. Families run, and their values travel, in the order of a sequential program.
-// 5. A place that a slow machine declines is taken by another.
+// 5. A place that a slow machine declines is taken by another, and chains leave a machine that rests.
 //
 // A task's machine is chosen before its result exists, so that has its home where the task runs. Nothing here
 // can change a result, and races between workers only lose a sample.
