@@ -79,7 +79,7 @@ Seconds, without it and with it. These were run at different stages, so compare 
 | The tables' own machine gathers too | 4.24, 4.17 |
 | Chained families need 16 grains | Cures the halves too, but costs the H-LU 6% |
 | No steal before a task has waited ten trips | H-LU of 65,536 unknowns 5.19, 4.66. `endgames` 4.2, 3.5. |
-| [The same for links of a chain only](../experiments/patient-links.patch) | H-LU of 131,072 unknowns 11.0, 9.8. `fronts` 1.16, 1.09. But `catalogue` 0.36, 0.44, and a wavefront on 8 × 2 lost over a quarter. So it is not in, and is the next thing to refine. |
+| The same for links of a chain only | H-LU of 131,072 unknowns 11.0, 9.8. `fronts` 1.16, 1.09. But `catalogue` 0.36, 0.44, and a wavefront on 8 × 2 lost over a quarter. [A form for bursts only](the-unhinted-chain.md) came in later. |
 
 - **Gathering first cost the H-LU of 131,072 unknowns a fifth:** 13.2 s against 10.8. The two smaller sizes have no value of 128 KiB, and showed nothing. Asking that one input be most of the bytes gave 12.9 s, and leaving out slight tasks 11.0.
 - A coroutine's mean run says little of its steps: one run may cover many, and brief runs are seldom timed. So its first thousand runs count their awaits.

@@ -69,5 +69,46 @@ TEST(Chain, PlacesLeaveAMachineThatHoldsTheChainUp) {
   EXPECT_LT(seconds_of(one_slow, program), 1.3 * seconds_of(far_apart(6), program));
 }
 
+// A machine that is mostly in one long task has a burst of that task's readers now and then.
+namespace bursts {
+
+constexpr std::uint64_t rounds = 20;
+constexpr std::uint64_t readers = 15;
+
+std::uint64_t open() {
+  spend(100us);
+  return 1;
+}
+std::uint64_t work(std::uint64_t one, std::int64_t microseconds) {
+  spend(microseconds * 1us);
+  return one;
+}
+template <std::int64_t Microseconds>
+task<std::uint64_t> root(Arguments /*arguments*/) {
+  std::uint64_t total = 0;
+  for (std::uint64_t round = 0; round < rounds; ++round) {
+    const future<std::uint64_t> gate = spawn<open>();
+    std::vector<future<std::uint64_t>> ones;
+    for (std::uint64_t each = 0; each < readers; ++each) ones.push_back(spawn<work>(gate, Microseconds));
+    total += co_await spawn<add_up>(ones);
+    spend(20 * Microseconds * 1us);
+  }
+  co_return total;
+}
+template <std::int64_t Microseconds>
+std::uint64_t stolen() {
+  Settings settings = far_apart(4);
+  settings.shape.workers = 4;
+  const Program program = program_of<root<Microseconds>>(rounds * readers, rounds * (readers + 2) + 1);
+  return run_seeds(1, settings, program)[Probe::stolen_tasks];
+}
+
+TEST(Chain, LinksAreStolenFromABurstOnlyIfItLastsManyTrips) {
+  EXPECT_LT(stolen<4000>(), rounds);
+  EXPECT_GT(stolen<40'000>(), rounds * readers / 4);
+}
+
+}  // namespace bursts
+
 }  // namespace
 }  // namespace troth::sim

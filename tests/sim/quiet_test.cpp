@@ -49,6 +49,79 @@ TEST(Quiet, PlacesThatWereBoundBeforeAnyRankingAreBoundOnceMore) {
 
 }  // namespace quiet_chain
 
+// Each of these meets every stall of the machines that it uses, and gives no hints.
+namespace unhinted {
+
+constexpr std::uint64_t width = 32;
+constexpr std::uint64_t steps = 2000;
+
+std::uint64_t one() {
+  spend(1ms);
+  return 1;
+}
+task<std::uint64_t> rounds(Arguments /*arguments*/) {
+  std::uint64_t total = 0;
+  for (std::uint64_t step = 0; step < steps; ++step) {
+    std::vector<future<std::uint64_t>> parts;
+    for (std::uint64_t each = 0; each < width; ++each) parts.push_back(spawn<one>());
+    total += co_await spawn<add_up>(parts);
+  }
+  co_return total;
+}
+
+struct Stream {
+  std::uint64_t value;
+  future<Stream> next;
+};
+Stream flow(std::uint64_t left, const Stream& own, const Stream& beside) {
+  spend(500us);
+  return {(own.value + beside.value) / 2 + 1,
+          left == 1 ? future<Stream>() : spawn<flow>(left - 1, own.next, beside.next)};
+}
+void feed(const Stream& end, promise<Stream> inlet) { inlet.set_value(end); }
+future<std::uint64_t> last_of(const Stream& stream) {
+  return stream.next.valid() ? spawn<last_of>(stream.next) : ready(stream.value);
+}
+future<std::uint64_t> ring(const Arguments& /*arguments*/) {
+  std::vector<promise<Stream>> inlets(width);
+  std::vector<future<Stream>> streams(width);
+  for (std::uint64_t each = 0; each < width; ++each)
+    streams[each] = ready(Stream{0, inlets[each].get_future()});
+  const auto before = streams;
+  for (std::uint64_t each = 0; each < width; ++each)
+    streams[each] = spawn<flow>(steps, before[each], before[(each + 1) % width]);
+  for (std::uint64_t each = 0; each < width; ++each) spawn<feed>(streams[each], std::move(inlets[each]));
+  return spawn<last_of>(streams[0]);
+}
+
+Program of_rounds() { return program_of<rounds>(steps * width, steps * (width + 1) + 1); }
+Program of_streams() { return program_of<ring>(steps, steps * (width + 1) + width + 1); }
+
+double slowdown_of(const Program& program) {
+  Settings noisy = partly_noisy();
+  noisy.monitored = false;
+  Settings quiet = noisy;
+  quiet.network.stalls.noisy_factor = 1;
+  return static_cast<double>(run_seeds(1, noisy, program)[Probe::simulated_us]) /
+         static_cast<double>(run_seeds(1, quiet, program)[Probe::simulated_us]);
+}
+
+TEST(Quiet, ALoopIsNotDealtToNoisyMachines) { EXPECT_LT(slowdown_of(of_rounds()), 1.15); }
+
+TEST(Quiet, StreamsLeaveNoisyMachines) { EXPECT_LT(slowdown_of(of_streams()), 1.15); }
+
+TEST(Quiet, StreamsThatHaveMovedOutliveTheLossOfAMachine) {
+  Settings settings = partly_noisy();
+  settings.network.stalls.spell = 500ms;
+  settings.monitored = false;
+  settings.checkpoints = true;
+  settings.checkpoint_interval = 100ms;
+  settings.loss = {.at = 1500ms};
+  EXPECT_EQ(run_seeds(1, settings, of_streams())[Probe::restores], 1);
+}
+
+}  // namespace unhinted
+
 // Each place is first used in its own step. At the end, other machines ask where some are,
 // which were bound well after the first rankings.
 namespace revisiting {

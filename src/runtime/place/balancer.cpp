@@ -177,7 +177,9 @@ bool Balancer::offer_to(Thief& thief, Instant now) {
 // The best thief goes first, so that a slow one gets only what the others leave. If it gets nothing, so would
 // they.
 void Balancer::make_offers(Instant now) {
-  std::ranges::stable_sort(thieves_, {}, &Thief::wish);
+  std::ranges::stable_sort(thieves_, {}, [&](const Thief& thief) {
+    return std::pair(domain_.peer_loads.share(thief.peer).rests(), thief.wish);
+  });
   for (Thief& thief : thieves_) {
     if (thief.is_hungry && !offer_to(thief, now) && thief.wish.hunger != Hunger::late) break;
   }

@@ -64,7 +64,8 @@ std::optional<DomainIndex> Dealer::place(Task& child, std::uint64_t work) {
   const bool is_moved = loop_.base && loop_.rows.front().count < Rules::shortest_loop;
   const bool follows = chain.is_settled != 0 && (chain.is_made_there != 0 ||
                                                  (!is_moved && (last_row != 0 || !inputs.chain->is_set())));
-  const std::optional<DomainIndex> taker = follows ? chain.place() : deal(child, inputs, last_row);
+  std::optional<DomainIndex> taker = follows ? chain.place() : deal(child, inputs, last_row);
+  if (taker && domain_.peer_loads.share(*taker).rests()) taker = next_taker(child.spec, 0, 1);
   if (taker) {
     made_->is_settled = chain.is_settled = 1;
     chain.machine = *taker;
@@ -231,6 +232,7 @@ std::optional<DomainIndex> Dealer::next_taker(const TaskSpec& spec, std::uint32_
   const double all = workers * (topology.domains() - loads.resting.load(relaxed));
   const double laps = std::ceil(width * blind_share / (all * Rules::longest_run));
   const double share = width != 0 ? std::min(1.0, step * all * laps / width) : blind_share;
+  room_ = std::min<double>(room_, workers_of(*taker_));  // it may have begun to rest
   while (room_ < share / 2) {
     taker_ = (*taker_ + 1) % topology.domains();
     room_ += workers_of(*taker_);

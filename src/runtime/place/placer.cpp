@@ -85,8 +85,7 @@ void Placer::choose(Task& parent, Task& child, const hints* wishes) {
   if (!start && reads_afar) start = gather(parent, child);
   if (!start) start = scatter(parent, child, family);
   PeerLoads& loads = domain_.peer_loads;
-  if (loads.share(start.value_or(domain_.index)).rests() &&
-      (start || goes_on_from_afar(domain_, child, family)))
+  if (!start && loads.share(domain_.index).rests() && goes_on_from_afar(domain_, child, family))
     start = draw(spec, parent.spec.name + spec.ordinal / PlaceRules::neighbours_that_leave);
   if (!start || start == domain_.index || !domain_.logical_machines.contains(spec.team, *start))
     return domain_.index;

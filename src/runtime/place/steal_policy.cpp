@@ -25,8 +25,21 @@ constexpr std::size_t window = 16;
 constexpr std::size_t largest_share = 4096;
 // A link's rate is not known until it has carried this much.
 constexpr std::uint64_t first_share_bytes = 256 << 10;
+// A domain is in a burst if it is usually less busy than this, and has been fully so for fewer round trips
+// than this. Then a link of a chain is stolen only to spare it many, since the later links would cross too.
+constexpr float most_busy_in_bursts = 0.5;
+constexpr int trips_of_burst = 20;
+constexpr int trips_for_link = 10;
+constexpr int trips_for_link_to_resting = 40;
 
 bool is_placed(const Task& task) { return task.spec.place.by != place::rule::anywhere; }
+
+// It waited for an input or holds a promise, so another probably waits for it.
+bool is_link(const Task& task) {
+  return !is_placed(task) &&
+         (task.missing.load(relaxed) != 0 ||
+          std::ranges::count(task.arguments->handles(), Role::promise, &Handle::role) != 0);
+}
 
 bool can_move(const Task& task) {
   return !task.tied_to_node() && task.spec.kind != forward_kind && task.spec.kind != receive_kind &&
@@ -49,6 +62,7 @@ struct StealPolicy::Share {
   std::uint64_t bytes = 0;
   std::vector<Task*> tasks{};
   std::size_t room = largest_share;  // for tasks in all
+  Duration link_wait{};              // a link stays unless it would wait this long
 };
 
 void StealPolicy::watch(Instant now, const rma::Traffic& traffic) {
@@ -134,6 +148,8 @@ bool StealPolicy::should_go(const Task& task, Duration work, std::uint64_t bytes
   if (task.spec.priority >= wish.before || work < times(rules_.least_gain, cost_of(task, bytes)) ||
       (wish.hunger != Hunger::idle && (is_placed(task) || is_team_root(task))))
     return false;
+  if (age_of(task) + share.all_work / domain_.scheduler.workers() < share.link_wait && is_link(task))
+    return false;
   const Duration trips = times(rules_.trips, traffic_.round_trip) + handling_time;
   const Duration transfer = transfer_of(bytes, wish);
   if (is_placed(task) && age_of(task) < trips + transfer) return false;
@@ -174,6 +190,11 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
   const Duration booked = std::max(port_free_at_, now) - now;
   const Topology::Shape shape = domain_.attempt.topology.shape(thief);
   Share share{wish, std::int64_t{shape.nodes} * shape.workers, static_cast<std::int64_t>(thieves), booked};
+  if (domain_.peer_loads.busy.load(relaxed) < most_busy_in_bursts &&
+      busy_for_ < trips_of_burst * traffic_.round_trip) {
+    const bool rests = domain_.peer_loads.share(thief).rests();
+    share.link_wait = (rests ? trips_for_link_to_resting : trips_for_link) * traffic_.round_trip;
+  }
   std::vector<std::pair<RunQueue*, Duration>> queues;
   for (WorkerState& thread : domain_.scheduler.worker_threads()) {
     share.all_work += queues.emplace_back(&thread.queue, work_in(thread.queue, wish.before)).second;

@@ -65,6 +65,31 @@ std::vector<std::size_t> dropped_after(const std::vector<MachineReport>& reports
   return dropped(choice);
 }
 
+std::set<DomainIndex> resting_after(const std::vector<MachineReport>& reports,
+                                    Habits habits = {.places = false, .spreads = true}) {
+  MachineChoice choice(reports.size());
+  choice.update(reports, habits);
+  std::set<DomainIndex> indices;
+  for (DomainIndex index = 0; index < reports.size(); ++index) {
+    if (choice.shares()[index].rests()) indices.insert(index);
+  }
+  return indices;
+}
+
+TEST(MachineChoice, RestsOnlyNoisyMachinesThatAJobWithNoPlacesCanSpare) {
+  const auto noisy_from = [](DomainIndex first, std::uint8_t busy) {
+    std::vector<MachineReport> reports = alike(32, busy);
+    for (DomainIndex index = first; index < 32; ++index) reports[index].late_nanoseconds = index * 100'000;
+    return reports;
+  };
+  EXPECT_EQ(resting_after(noisy_from(28, mostly_idle)), from_to(28, 32));
+  EXPECT_EQ(resting_after(noisy_from(10, mostly_idle)), from_to(16, 32));
+  EXPECT_EQ(resting_after(noisy_from(10, 75)), from_to(24, 32));
+  EXPECT_TRUE(resting_after(noisy_from(28, nearly_full)).empty());
+  EXPECT_TRUE(resting_after(alike(32, mostly_idle)).empty());
+  EXPECT_TRUE(resting_after(noisy_from(28, mostly_idle), {}).empty());
+}
+
 TEST(MachineChoice, SeatsTheQuietestForWhatIsDueSoonAndTheNoisiestForNothing) {
   MachineChoice choice(32);
   EXPECT_TRUE(choice.update(graded(32, mostly_idle)));
@@ -229,7 +254,7 @@ TEST(MachineChoice, MachinesThatTheJobDoesNotUseStandInForNone) {
   for (std::size_t index = 8; index < reports.size(); ++index) reports[index].busy = 0;
   MachineChoice choice(reports.size());
   choice.update(reports);
-  EXPECT_EQ(std::ranges::count(choice.shares(), 1, &PlaceShare::stands_in), 8);
+  EXPECT_EQ(std::ranges::count(choice.shares(), PlaceShare::Use::full, &PlaceShare::use), 8);
   EXPECT_EQ(choice.shares()[8], PlaceShare{});
 }
 
