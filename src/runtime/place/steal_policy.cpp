@@ -190,8 +190,10 @@ std::vector<Task*> StealPolicy::take_share(Peer thief, const Wish& wish, std::si
   const Duration booked = std::max(port_free_at_, now) - now;
   const Topology::Shape shape = domain_.attempt.topology.shape(thief);
   Share share{wish, std::int64_t{shape.nodes} * shape.workers, static_cast<std::int64_t>(thieves), booked};
-  if (domain_.peer_loads.busy.load(relaxed) < most_busy_in_bursts &&
-      busy_for_ < trips_of_burst * traffic_.round_trip) {
+  const bool is_burst = domain_.peer_loads.busy.load(relaxed) < most_busy_in_bursts &&
+                        busy_for_ < trips_of_burst * traffic_.round_trip;
+  // On a quick network a link's crossings cost no more than its tasks do.
+  if (is_burst && domain_.uplink.slow.load(relaxed)) {
     const bool rests = domain_.peer_loads.share(thief).rests();
     share.link_wait = (rests ? trips_for_link_to_resting : trips_for_link) * traffic_.round_trip;
   }
