@@ -89,7 +89,9 @@ bool StealPolicy::is_confined(const Task& task) const {
 }
 
 Duration StealPolicy::age_of(const Task& task) const {
-  const Duration age = microseconds(domain_.microseconds.load(relaxed) - task.ready_at);
+  // In a traced job its stamp may be ahead of the coarse clock.
+  const Duration age = microseconds(
+      std::max(static_cast<std::int32_t>(domain_.microseconds.load(relaxed) - task.ready_at), 0));
   return is_placed(task) ? times(rules_.placed_age, age) : age;
 }
 
