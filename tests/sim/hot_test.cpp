@@ -1,6 +1,7 @@
 // What one value costs any machine over its whole life, as its readers come and go.
 #include <map>
 
+#include "runtime/task/worker.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim {
@@ -91,6 +92,41 @@ TEST(HotValue, ThatHoldsAFutureIsSentOnceHoweverOftenItsReadersReturn) {
   // A tiny one's first readers do not know that it is hot, and keep nothing.
   check({.domains = 24, .shape = {1, 2}}, watching(program_of<read_in_rounds<8, 40, 30'000>>(40 * 24, 4000)),
         expect_the_manuals_bounds<24>);
+}
+
+Word megabytes_after(int ms) {
+  spend(ms * 1ms);
+  return runtime::Worker::current()->domain().heap.used_bytes() >> 20;
+}
+
+struct Tree {
+  Block top;
+  future<Block> below;
+};
+Tree make_tree() { return {filled(8 << 10, 1), spawn<filled>(pinned_to(1), std::size_t{8} << 20, Word{1})}; }
+Word read_top(const Tree& tree) { return word_of(tree.top); }
+
+// Every machine keeps a worker busy, since an idle one lingers less.
+task<Word> read_briefly(Arguments /*unused*/) {
+  std::vector<future<Word>> busy;
+  for (Word machine = 0; machine < 24; ++machine)
+    busy.push_back(spawn<same>(pinned_to(machine), Word{0}, 3'000'000));
+  future<Tree> tree = spawn<make_tree>(pinned_to(1));
+  for (int round = 0; round < 4; ++round) {
+    std::vector<future<Word>> words;
+    for (Word machine = 0; machine < 24; ++machine)
+      words.push_back(spawn<read_top>(pinned_to(machine), tree));
+    co_await spawn<same>(pinned_to(1), spawn<add_up>(words), 30'000);
+  }
+  expect(co_await spawn<megabytes_after>(pinned_to(1), 0) >= 8, "the test holds nothing");
+  tree = {};
+  expect(co_await spawn<megabytes_after>(pinned_to(1), 2500) < 8, "what a dead value held was not freed");
+  co_return co_await spawn<add_up>(busy);
+}
+
+TEST(HotValue, WhoseReadersWereNeverLongAwayIsSoonFreed) {
+  run_seeds(1, {.domains = 24, .shape = {1, 3}, .monitored = false},
+            watching(program_of<read_briefly>(0, 200)));
 }
 
 TEST(HotValue, ThatHoldsAFutureKeepsItsWeightsUnderFaults) {

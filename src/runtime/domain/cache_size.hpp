@@ -19,7 +19,7 @@ class CacheSize {
 
   // Of a proxy that has been freed.
   struct Past {
-    std::uint32_t lingerings : 3 = 0;
+    std::uint32_t stay : 3 = 0;
     std::uint32_t had_copy : 1 = 0;
     std::uint32_t tag : 28 = 0;
   };
@@ -30,11 +30,10 @@ class CacheSize {
   [[nodiscard]] std::size_t bytes() const { return bytes_.load(relaxed); }
 
   // `key` is a hash of the promise's address.
-  void remember(std::uint64_t key, std::uint32_t lingerings, bool had_copy) {
+  void remember(std::uint64_t key, std::uint32_t stay, bool had_copy) {
     const Past old = past_of(key);
     pasts_[key % remembered].store(
-        {std::max(lingerings, old.lingerings), had_copy || old.had_copy != 0 ? 1U : 0U, tag_of(key)},
-        relaxed);
+        {std::max(stay, old.stay), had_copy || old.had_copy != 0 ? 1U : 0U, tag_of(key)}, relaxed);
   }
   [[nodiscard]] Past past_of(std::uint64_t key) const {
     const Past past = pasts_[key % remembered].load(relaxed);

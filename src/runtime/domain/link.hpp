@@ -37,7 +37,7 @@ struct LinkDetails
   std::uint32_t stale_drops = 0;  // threads that dropped the last reference, and that a new handle overtook
   std::int32_t children = 0;      // proxies that attached through this relay and have not yet released
   std::uint32_t copy_bytes = 0;   // what the budget counts as evictable
-  std::uint8_t lingerings = 0;    // how often its weight has lingered and then gone home, up to a few
+  std::uint8_t stay = 0;          // the number of its next, in promise/copy_cache.cpp
   bool came_again = false;        // its copy had been dropped from the cache
   bool listed = false;            // it is on one of the lists
   // When the value's head last came: how much of its buffers was here already, and the largest named one that

@@ -21,7 +21,7 @@ struct alignas(64) OwedReleases {
 };
 
 struct Links {
-  static constexpr std::size_t stays = 5;  // see promise/copy_cache.cpp
+  static constexpr std::size_t stays = 6;  // see promise/copy_cache.cpp
 
   LinkIndex index;
   const std::span<OwedReleases> owed;  // one for each port

@@ -10,14 +10,15 @@ namespace {
 using namespace std::chrono_literals;
 
 // Each time that a proxy comes back it lingers longer, or readers that come and go would each cost a release.
-// But much waits for a job to be quiet, so a domain that has been idle for a while is quicker.
+// No step is steep, since the last stay keeps all that the value reaches for nothing. And much waits for a
+// job to be quiet, so a domain that has been idle for a while is quicker.
 struct Stay {
   Duration time;
   Duration if_idle;
+  std::uint8_t next;
 };
 constexpr std::array<Stay, Links::stays> stays{
-    {{10ms, 10ms}, {40ms, 10ms}, {250ms, 10ms}, {250ms, 250ms}, {4s, 250ms}}};
-constexpr std::size_t first_hot_stay = 3;  // the release of a hot value's leaf climbs the whole tree
+    {{10ms, 10ms, 1}, {40ms, 10ms, 2}, {250ms, 10ms, 4}, {250ms, 250ms, 4}, {1s, 250ms, 5}, {4s, 250ms, 5}}};
 
 constexpr std::size_t largest_cache_bytes = std::size_t{2} << 30;
 constexpr std::size_t most_tiny_copies = 2048;
@@ -118,24 +119,19 @@ bool CopyCache::linger(Link& link) {
   Directory directory(context_);
   if (!directory.make_findable(link)) return false;
   LinkDetails& details = directory.details(link);
-  if (details.lingerings == 0)
-    details.lingerings = links_.cache_size.past_of(hash_of(cell.address)).lingerings;
+  if (details.stay == 0) details.stay = links_.cache_size.past_of(hash_of(cell.address)).stay;
   const bool is_hot = (link.wide || link.is_hot) && (link.has_released || !cell.is_set());
-  const std::size_t stay = is_hot || details.lingerings == most_lingerings
-                               ? first_hot_stay + (details.lingerings != 0 ? 1 : 0)
-                               : details.lingerings;
   link.state = Link::State::lingering;
   details.lingers_since = domain_.clock.now();
   links_.lingering_count.fetch_add(1);
-  list(link, links_.lingering.at(stay), false);
+  list(link, links_.lingering.at(is_hot ? std::max(details.stay, first_hot_stay) : details.stay), false);
   return true;
 }
 
 void CopyCache::forget(LockedLink link, bool had_copy) {
   const LinkDetails* const details = link->details.load(relaxed);
-  const std::uint32_t lingerings = details != nullptr ? details->lingerings : 0;
-  if (had_copy || lingerings != 0)
-    links_.cache_size.remember(hash_of(link.cell().address), lingerings, had_copy);
+  const std::uint32_t stay = details != nullptr ? details->stay : 0;
+  if (had_copy || stay != 0) links_.cache_size.remember(hash_of(link.cell().address), stay, had_copy);
   Directory(context_).destroy(std::move(link));
 }
 
@@ -245,8 +241,7 @@ Instant CopyCache::tend(Instant now, bool is_idle) {
     while (links_.lingering_count.load() != 0) {
       LockedLink link = take(due);
       if (!link) break;
-      std::uint8_t& lingerings = link->details.load(relaxed)->lingerings;
-      if (lingerings < most_lingerings) ++lingerings;
+      link->details.load(relaxed)->stay = stays.at(stay).next;
       Directory(context_).retire(std::move(link));
     }
   }

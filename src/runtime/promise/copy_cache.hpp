@@ -14,7 +14,7 @@ namespace troth::runtime {
 class CopyCache {
  public:
   static constexpr std::chrono::milliseconds linger_time{10};
-  static constexpr std::uint8_t most_lingerings = 3;  // that are counted
+  static constexpr std::uint8_t first_hot_stay = 3;  // from this one on, a release climbs the whole tree
 
   explicit CopyCache(ThreadContext& context)
       : context_(context), domain_(context.domain()), links_(domain_.links) {}

@@ -393,7 +393,7 @@ void Directory::retire(LockedLink link) {
   const std::uint64_t borrowed = details != nullptr ? std::exchange(details->borrowed, 0) : 0;
   require(borrowed == 0 || release.weight != 0, "a proxy with no weight has borrowed");
   const bool is_frequent = (link->is_hot && link->has_released) ||
-                           (details != nullptr && details->lingerings == CopyCache::most_lingerings);
+                           (details != nullptr && details->stay >= CopyCache::first_hot_stay);
   const bool by_tree = was_child || (overlay().has_relays() && (link->wide || is_frequent));
   const bool owes = release.weight != 0 || was_child;
   link->is_child = false;
