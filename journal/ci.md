@@ -72,7 +72,7 @@ CI refused c341a142 after 2,104 s, with five suites failed. Their logs all lie w
 
 **Wrong guess: that we had flooded the disk.** The builds leave 6 GB of dirty pages, and the host wrote 5 GB in 10 s. In the next run the test phase wrote 30 to 140 MB/s and discarded about 700 MB/s,
 mostly etcd's unwritten logs, with the disk idle for over half of the time. But it asks for about 1,000 flushes a second, so it depends wholly on their latency. These are the whole host's figures, with other builds beside.
-No test was measured by itself.
+By themselves, 407 of the release stage's tests wrote 146 GB, discarded 750 GB and flushed 1.1 million times. No test was measured alone.
 
 **What we saw instead.** In that run the hypervisor began to take a quarter to two fifths of the CPUs' time. Flushes fell to 130 a second with the disk busy for most of the time, and the load rose to 350.
 `perf` put 37% of all samples at the kernel's lock on the list of tasks, in `clone` and `exit`, and 16% in flushing other CPUs' TLBs. Over half of the former were Troth's: a keeper started and ended a thread for
@@ -81,7 +81,7 @@ every call and every answer, some from its loop. Keepers then fell silent for se
 | Change | Its own gain | Weighed |
 |---|---|---|
 | A thread waits 3 s for more work | One test of salvage starts 373 tasks in place of 1,276, in the same CPU time. With 43% stolen, the lock had about 1% of the samples, under another mix of work. | A pool of fixed size would deadlock, since pieces of work wait for each other. |
-| The tests' `TMPDIR` is an ext4 on a loop device in memory | The host's disk saw no flush from a minute of 20 tests. At most 4 GB were in use. | On tmpfs Troth counts checkpoints as memory and evicts nothing, so the tests would differ. |
+| The tests' `TMPDIR` is an ext4 on a loop device in memory | The host's disk saw no flush from a minute of 20 tests. At most 4 GB were in use. With both changes those 407 tests passed, ten at a time, while a quarter of the time of the CPUs was stolen. | On tmpfs Troth counts checkpoints as memory and evicts nothing, so the tests would differ. |
 
 `tests/support/with-stalling-disk` reproduced three of the failures, with 0.3 or 0.7 s. The busy host showed the rest.
 
@@ -94,7 +94,7 @@ every call and every answer, some from its loop. Keepers then fell silent for se
 | `cluster_retire` | A new coordinator gives the last one 200 ms to answer, and `retire` gave up on a machine that was down for a moment. | It waits up to 30 s while that keeper answers. |
 | `catalog_databases` | [A record was lost](bugs/old-page-beside-laggards.md) if etcd had held an election. | Laggards of an earlier term vote. |
 | `cluster_half_broken` | The test took a node's pid between two attempts. | It waits for one, as 35 other places now do. |
-| `dashboard_truth_Group` | It compared an estimate with the job's first, which load had tripled. | It compares with the groups' own length. |
+| `dashboard_truth_Group` | It compared two estimates from a job's first seconds, which can be three times too high or too low. | It waits for 7% of the job, and compares with the groups' own length. |
 
 Three tests had been changed to take chance out of them.
 

@@ -154,7 +154,8 @@ class GroupTest(EventTest):
 
     def test_a_group_that_waits_for_a_machine_leaves_a_time_left(self) -> None:
         job = self.start_groups(3, steps=12_000, tells=1)
-        eventually("an end is foreseen", lambda: self.job(job)["seconds_left"])
+        # A group tells its progress in 91 steps, and the first few give only a rough pace.
+        eventually("an end is foreseen", lambda: (seen := self.job(job))["seconds_left"] and seen["progress"] > 0.07)
         self.kill_machines(machine := "m1" if self.status()["coordinator"] == "m2" else "m2")
         self.await_event(f"1 group stopped: {machine} was lost")
         self.await_text("#jobs", "2 running", " left")
