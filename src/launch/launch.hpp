@@ -95,6 +95,7 @@
 
 #include "launch/copies.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/lingering.hpp"
 #include "launch/part_progress.hpp"
 #include "launch/placed_inputs.hpp"
 #include "launch/protocol.hpp"
@@ -125,9 +126,10 @@ struct Domain {
   std::string address;  // "a.b.c.d:port" of its agent
   std::string machine;
   std::uint32_t nodes = 1;
-  std::uint32_t workers = 1;  // for each node; at least 1
+  std::uint32_t workers = 1;          // for each node; at least 1
+  std::vector<Lingerer> lingerers{};  // that earlier attempts have left in its place; see lingering.hpp
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Domain, address, machine, nodes, workers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Domain, address, machine, nodes, workers, lingerers)
 
 // One domain's share of the checkpoint that an attempt starts from.
 struct Part {

@@ -13,7 +13,7 @@ target_link_libraries(troth_preemptible PUBLIC troth_plants)
 set_target_properties(troth_preemptible PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 troth_batch(troth_preemptible)
 
-add_library(troth_sim STATIC dispatcher.cpp keeper.cpp machine.cpp members.cpp monitor.cpp network.cpp options.cpp plain_verbs.cpp settings.cpp simulation.cpp
+add_library(troth_sim STATIC dispatcher.cpp keeper.cpp lingerers.cpp machine.cpp members.cpp monitor.cpp network.cpp options.cpp plain_verbs.cpp settings.cpp simulation.cpp
   post_office.cpp programs/dialogue.cpp
   storage.cpp sweep.cpp timeline.cpp programs/hot.cpp programs/random_plan.cpp programs/random_tasks.cpp programs/systems.cpp)
 target_link_libraries(troth_sim PUBLIC troth_preemptible)

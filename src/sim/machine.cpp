@@ -8,6 +8,7 @@
 namespace troth::sim {
 namespace {
 
+using runtime::Housekeeper;
 using runtime::Worker;
 using runtime::WorkerState;
 
@@ -173,19 +174,9 @@ void Machine::pump_at(Instant time) {
 void Machine::pump() {
   next_pump_ = Instant::max();
   const auto obey_keeper = [this](runtime::Housekeeper& housekeeper) {
-    for (const auto& [epoch, committed] : std::exchange(verdicts_, {}))
-      housekeeper.checkpoint_settled(epoch, committed);
-    if (const auto base = std::exchange(salvage_base_, std::nullopt)) housekeeper.salvage(*base);
-    if (const auto is_on = std::exchange(final_cut_news_, std::nullopt)) housekeeper.pause(*is_on);
-    for (const launch::GroupResult& result : std::exchange(group_results_, {}))
-      housekeeper.group_returned(result);
-    for (const auto& [serial, is_ready] : std::exchange(mail_answers_, {}))
-      housekeeper.mail_answered(serial, is_ready);
+    for (const auto& order : std::exchange(orders_, {})) order(housekeeper);
   };
-  while ((!verdicts_.empty() || salvage_base_ || final_cut_news_ || !group_results_.empty() ||
-          !mail_answers_.empty()) &&
-         !pools_[0]->try_with_housekeeper(obey_keeper))
-    around_.timeline.sleep(20us);
+  while (!orders_.empty() && !pools_[0]->try_with_housekeeper(obey_keeper)) around_.timeline.sleep(20us);
   auto [deadline, watches_network] = pools_[0]->make_progress(*poller_);
   pumping_ = false;
   watches_network_ = watches_network;
@@ -198,29 +189,44 @@ void Machine::pump() {
   if (deadline != Instant::max()) pump_at(std::max(deadline, now + pause) + lateness());
 }
 
-void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {
-  verdicts_.emplace_back(epoch, committed);
+void Machine::order(std::function<void(Housekeeper&)> order) {
+  orders_.push_back(std::move(order));
   wake_agent();
+}
+
+void Machine::checkpoint_settled(runtime::Epoch epoch, bool committed) {
+  order([=](Housekeeper& housekeeper) { housekeeper.checkpoint_settled(epoch, committed); });
 }
 
 void Machine::group_returned(const launch::GroupResult& result) {
-  group_results_.push_back(result);
-  wake_agent();
+  order([=](Housekeeper& housekeeper) { housekeeper.group_returned(result); });
 }
 
 void Machine::mail_answered(std::uint32_t serial, bool is_ready) {
-  mail_answers_.emplace_back(serial, is_ready);
-  wake_agent();
+  order([=](Housekeeper& housekeeper) { housekeeper.mail_answered(serial, is_ready); });
 }
 
 void Machine::hear_of_final_cut(bool is_on) {
-  final_cut_news_ = is_on;
-  wake_agent();
+  order([=](Housekeeper& housekeeper) { housekeeper.pause(is_on); });
 }
 
 void Machine::salvage(runtime::Epoch base) {
-  salvage_base_ = base;
-  wake_agent();
+  order([=](Housekeeper& housekeeper) { housekeeper.salvage(base); });
+}
+
+void Machine::linger(bool may_park) {
+  may_park_ = may_park;
+  order(&Housekeeper::linger);
+}
+
+void Machine::hear(const launch::LingererNews& news) {
+  order([=](Housekeeper& housekeeper) { housekeeper.hear(news); });
+}
+
+bool Machine::park(std::uint32_t worker) {
+  workers_[worker]->thread().is_parked.store(true);
+  process_.parked.push_back(workers_[worker].get());
+  return may_park_;
 }
 
 // The probe's tries are worked out afterwards, since they take too little from the job to matter.
@@ -300,6 +306,7 @@ std::size_t Machine::shut_down() {
       if (cell.value != nullptr) context.release(*std::exchange(cell.value, nullptr));
     }
     runtime::disarm(context);
+    runtime::free_seats(context);
     runtime::BlockStore(context).forget_saved_unless([](std::uint32_t /*id*/) { return false; });
     domain_.windows.free_lists(context);
   }

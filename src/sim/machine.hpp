@@ -34,6 +34,9 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
 
   void checkpoint_settled(runtime::Epoch epoch, bool committed);
   void salvage(runtime::Epoch base);
+  void linger(bool may_park);
+  [[nodiscard]] const std::optional<launch::Remnant>& remnant() const { return remnant_; }
+  void hear(const launch::LingererNews& news);
   void hear_of_final_cut(bool is_on);
   void group_returned(const launch::GroupResult& result);
   void mail_answered(std::uint32_t serial, bool is_ready);
@@ -53,6 +56,7 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void on_readable();
   void pump_at(Instant time);
   void pump();
+  void order(std::function<void(runtime::Housekeeper&)> order);
   Duration lateness() { return dice_.up_to(around_.settings.jitter); }
 
   void relax(Instant since, Instant until) override;
@@ -95,6 +99,8 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   void salvaged(runtime::Epoch /*epoch*/, const runtime::SavedPart& part) override {
     around_.keeper.salvaged(domain_.index, part.files);
   }
+  void lingering(const launch::Remnant& remnant) override { remnant_ = remnant; }
+  bool park(std::uint32_t worker) override;
   void restore_failed(const std::string& file, std::string_view error) override {
     around_.keeper.restore_failed(file, error);
   }
@@ -122,11 +128,9 @@ class Machine final : private runtime::Signals, private runtime::Host, private r
   Instant next_pump_ = Instant::max();
   bool pumping_ = false;
   std::uint32_t overdue_turns_ = 0;
-  std::vector<std::pair<runtime::Epoch, bool>> verdicts_;
-  std::optional<runtime::Epoch> salvage_base_;
-  std::optional<bool> final_cut_news_;
-  std::vector<launch::GroupResult> group_results_;
-  std::vector<std::pair<std::uint32_t, bool>> mail_answers_;
+  std::vector<std::function<void(runtime::Housekeeper&)>> orders_;  // the keeper's
+  std::optional<launch::Remnant> remnant_;
+  bool may_park_ = false;
   Instant probed_to_;  // for lateness
   Instant probes_until_;
   bool squeezed_ = false;

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "runtime/task/lingerers.hpp"
+
 namespace troth::sim {
 namespace {
 
@@ -127,7 +129,7 @@ void Monitor::check(const Machine& machine) {
     check_window(domain, cell);
     const bool waits = cell.producer != nullptr && std::ranges::count(running, cell.producer) == 0;
     if (waits && !is_withheld(domain, cell.producer->spec) && cell.producer->letter == 0 &&
-        has_all_inputs(*cell.producer))
+        !awaits_lingerer(domain, *cell.producer) && has_all_inputs(*cell.producer))
       ++runnable;
   }
   expect(runnable <= domain.scheduler.ready_tasks() + domain.budget.held_tasks(),

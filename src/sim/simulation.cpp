@@ -5,6 +5,7 @@
 
 #include "runtime/budget/lock_waiters.hpp"
 #include "sim/dispatcher.hpp"
+#include "sim/lingerers.hpp"
 #include "sim/monitor.hpp"
 
 namespace troth::sim {
@@ -38,6 +39,7 @@ struct Job {
   Dispatcher dispatcher{settings, probes, *bundles, std::bind_front(run_group, std::ref(*this))};
   Dice dice{mix(settings.seed, 4)};
   Keeper keeper{settings, probes};
+  Lingerers lingerers{settings, probes};
   Members members;
   // The runtime's coarse clock has 32 bits of microseconds, so some runs start just before it wraps.
   Instant now{std::chrono::microseconds((std::int64_t{1} << 32) - dice.scaled(1'000'000'000))};
@@ -53,6 +55,7 @@ runtime::Attempt attempt_of(Job& job, std::uint32_t number) {
                            .disk = job.keeper.storage(),
                            .bundles = job.bundles,
                            .envelopes = std::make_shared<Bundles>()};
+  job.lingerers.list(job.members, attempt);
   if (job.keeper.allows_groups()) attempt.kind = runtime::Attempt::Kind::trunk;
   if (job.group_files.empty()) {
     job.bundles->files.clear();
@@ -90,6 +93,7 @@ class AttemptRun {
       machines_.push_back(
           std::make_unique<Machine>(around, index, job.members[index].number, dice_.any(), options[index]));
     }
+    job.lingerers.tell(timeline_, machines_, job.members);
     plan_faults();
   }
 
@@ -101,6 +105,7 @@ class AttemptRun {
         if (restoring_) ++job_.probes[Probe::ended_in_restore];
         salvage();
         count_work();
+        linger();
         return false;
       }
       if (!dispatch_groups()) continue;
@@ -130,14 +135,28 @@ class AttemptRun {
     return answers.has_value();
   }
 
+  [[nodiscard]] bool is_lost(std::uint32_t index) const {
+    return settings_.loss.ends(attempt_.number) && settings_.loss.takes(index, domains());
+  }
+
+  void linger() {
+    if (has_stuck_task_ || !job_.group_files.empty()) return;
+    std::set<std::uint32_t> lost;
+    for (std::uint32_t index = 0; index < domains(); ++index) {
+      if (is_lost(index)) lost.insert(index);
+    }
+    const Instant ended = timeline_.now();
+    const Instant next = job_.lingerers.take(timeline_, machines_, job_.members, lost);
+    if (next != ended) job_.now = next;
+  }
+
   // Machines hear at different times that the attempt is over, and some never do.
   void salvage() {
     const std::optional<runtime::Epoch> base = job_.keeper.stop_attempt();
     if (!base) return;
     std::size_t asked = 0;
     for (std::uint32_t index = 0; index < domains(); ++index) {
-      const bool is_lost = settings_.loss.ends(attempt_.number) && settings_.loss.takes(index, domains());
-      if (is_lost || (settings_.uneven && dice_.one_in(6))) continue;
+      if (is_lost(index) || (settings_.uneven && dice_.one_in(6))) continue;
       ++asked;
       timeline_.at(timeline_.now() + dice_.up_to(settings_.commit_time),
                    [this, index, base] { machines_[index]->salvage(*base); });
@@ -267,6 +286,7 @@ class AttemptRun {
       return;
     }
     if (process != nullptr && settings_.monitored) monitor_.check(*machines_[process->index]);
+    if (process != nullptr) job_.lingerers.check(machines_[process->index]->domain(), timeline_.now());
     job_.now = timeline_.now();
     ++job_.probes[Probe::steps];
     if (++steps_ % (std::uint64_t{16} * domains()) == 0) check_progress();

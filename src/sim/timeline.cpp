@@ -204,6 +204,7 @@ Process* Timeline::step() {
     return nullptr;
   }
   Fiber& fiber = event.fiber != nullptr ? *event.fiber : free_fiber();
+  if (std::ranges::count(process->parked, fiber.worker) != 0) return nullptr;
   if (event.fiber == nullptr) fiber.body = std::move(event.action);
   fiber.process = process;
   running_ = &fiber;

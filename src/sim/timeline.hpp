@@ -24,8 +24,9 @@ struct Process {
   Instant paused_until;
   bool has_hung_mount = false;
   bool has_stuck_thread = false;
-  std::uint32_t preempted = 0;  // threads that stopped at an atomic operation, and so may be half way
-  std::vector<Fiber*> dozing;   // by thread
+  std::uint32_t preempted = 0;        // threads that stopped at an atomic operation, and so may be half way
+  std::vector<const void*> parked{};  // workers, whose threads never run again
+  std::vector<Fiber*> dozing;         // by thread
 };
 
 class Timeline final : public Clock {

@@ -33,6 +33,7 @@ void Attempt::prepare() {
         return complain(Trouble::no_input, error.what());
       }
       share_.domains = {{keeper_.self.address, keeper_.self.name}};
+      share_.domains[0].lingerers = keeper_.lingerers_of(order_.submission.id);
     }
     share_.domain_memory_bytes = keeper_.self.memory_bytes;
     share_.prepared = true;
@@ -94,6 +95,7 @@ void Attempt::check_repairs() const {
 void Attempt::start_nodes(const Checkpoint& cut) {
   Monitor& monitor = keeper_.cluster.monitor;
   monitor.on_start(keeper_.process, order_, began_);
+  monitor.check_lingerers(keeper_.process, order_, began_, layout_);
   share_.started = true;
   share_.identity = identity;
   share_.pids = {1};

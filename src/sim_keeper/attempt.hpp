@@ -21,6 +21,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void end_nodes();
 
   [[nodiscard]] const Order& order() const { return order_; }
+  [[nodiscard]] Instant began() const { return began_; }
   [[nodiscard]] const Share& share() const { return share_; }
   [[nodiscard]] const Tally& tally() const { return tally_; }
 

@@ -66,19 +66,23 @@ void Keeper::follow(const std::string& id) {
   const Json* const order = board.find(board_key(order_prefix, id));
   if (order == nullptr) {
     stop_attempt(id, true);
+    stop_lingerer(jobs_[id]);
     jobs_.erase(id);
     process.machine->disk.parts.erase(id);
     return;
   }
   Job& job = jobs_[id];
   if (job.is_stopping) return;
+  if (order->at("token") != job.token) stop_attempt(id, !dice().one_in(3));
+  if (job.is_stopping) return;
+  if (job.lingerer != 0 && !may_linger(*order, job.last_work, self.boot)) stop_lingerer(job);
   if (order->at("token") != job.token) {
-    stop_attempt(id, !dice().one_in(3));
-    if (job.is_stopping) return;
     job.token = order->at("token");
     const Json& boots = order->at("boots");
     if (const auto slot = std::find(boots.begin(), boots.end(), Json(self.boot)); slot != boots.end()) {
       job.attempt = std::make_shared<Attempt>(*this, *order, static_cast<std::size_t>(slot - boots.begin()));
+      if (const Order& own = job.attempt->order(); slot - boots.begin() < own.working)
+        job.last_work = {own.life_in_timeline(), own.attempt};
       job.attempt->prepare();
     }
   }
@@ -98,12 +102,33 @@ void Keeper::stop_attempt(const std::string& id, bool at_once) {
   report_soon();
   job.attempt->abandon();
   job.is_stopping = !at_once && !job.attempt->share().pids.empty();
+  if (!job.is_stopping) linger(id, *job.attempt);
   if (!job.is_stopping) return std::exchange(job.attempt, nullptr)->end_nodes();
   loop.after(dice().up_to(3s), [this, id, attempt = job.attempt] {
     if (!jobs_.contains(id) || jobs_[id].attempt != attempt) return;
     stop_attempt(id, true);
     follow(id);
   });
+}
+
+void Keeper::linger(const std::string& id, const Attempt& attempt) {
+  Job& job = jobs_[id];
+  if (job.lingerer != 0 || attempt.share().pids.empty() || !dice().one_in(2)) return;
+  job.lingerer = cluster.monitor.on_linger(process, attempt.order(), attempt.began());
+  cluster.monitor.count("lingering tasks");
+  loop.after(dice().up_to(60s), [this, id, name = job.lingerer] {
+    if (jobs_.contains(id) && jobs_[id].lingerer == name) stop_lingerer(jobs_[id]);
+  });
+}
+
+void Keeper::stop_lingerer(Job& job) {
+  if (job.lingerer != 0) report_soon();
+  cluster.monitor.on_lingerers_end(std::exchange(job.lingerer, 0));
+}
+
+std::vector<launch::Lingerer> Keeper::lingerers_of(const std::string& job) const {
+  const std::uint64_t name = jobs_.contains(job) ? jobs_.at(job).lingerer : 0;
+  return std::vector(name != 0 ? 1 : 0, launch::Lingerer{name});
 }
 
 Attempt* Keeper::attempt_of(const std::string& job) const {
@@ -131,6 +156,7 @@ void Keeper::send_report() {
     if (job.attempt || process.machine->disk.parts.contains(id)) report_.stakes.push_back(id);
     if (job.attempt)
       report_.shares[id] = job.is_stopping ? Share{.pids = job.attempt->share().pids} : job.attempt->share();
+    if (job.lingerer != 0) report_.shares[id].pids.push_back(2);
   }
   board.send_up(report_, tallies());
 }

@@ -2,6 +2,7 @@
 // is elected, it runs the real Coordinator.
 #pragma once
 
+#include "keeper/rules/lingering.hpp"
 #include "sim_keeper/attempt.hpp"
 #include "sim_keeper/board.hpp"
 #include "sim_keeper/file_keeper.hpp"
@@ -26,6 +27,7 @@ class Keeper {
   void note_damage();
 
   [[nodiscard]] Attempt* attempt_of(const std::string& job) const;
+  [[nodiscard]] std::vector<launch::Lingerer> lingerers_of(const std::string& job) const;
   void report_soon() { reporter_.request(); }
   void send_tallies() { board.send_up(std::nullopt, tallies()); }
 
@@ -43,12 +45,16 @@ class Keeper {
     std::string token;
     std::shared_ptr<Attempt> attempt;
     bool is_stopping = false;  // that attempt
+    LastWork last_work;
+    std::uint64_t lingerer = 0;  // its name, if one runs
   };
 
   void tick();
   void on_board(const Names& keys);
   void follow(const std::string& id);
   void stop_attempt(const std::string& id, bool at_once);
+  void linger(const std::string& id, const Attempt& attempt);
+  void stop_lingerer(Job& job);
   void send_report();
   [[nodiscard]] Tallies tallies() const;
 

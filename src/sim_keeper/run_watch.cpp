@@ -48,6 +48,33 @@ void RunWatch::on_stop(const Process& keeper, const Order& order) {
                 [&](const Runner& each) { return each.keeper == &keeper; });
 }
 
+std::uint64_t RunWatch::on_linger(const Process& keeper, const Order& order, Instant began) {
+  lingerers_.push_back({{&keeper, began}, order.life, order.moment.timeline, order.attempt, true});
+  return lingerers_.size() - 1;
+}
+
+void RunWatch::check_lingerers(const Process& keeper, const Order& order, Instant began,
+                               const Layout& layout) const {
+  const std::string& id = order.submission.id;
+  std::set<std::uint64_t> listed;
+  for (const launch::Domain& domain : layout.domains) {
+    for (const launch::Lingerer& each : domain.lingerers) listed.insert(each.name);
+  }
+  const auto hold = last_holds_.find(order.life);
+  for (std::uint64_t name = 1; name < lingerers_.size(); ++name) {
+    const Lingerer& task = lingerers_[name];
+    if (!listed.contains(name)) {
+      if (task.runs && task.life == order.life && task.attempt != order.attempt &&
+          !was_given_up(task.runner) && !was_given_up({&keeper, began}))
+        violation(fmt::format("I5: job {} starts, unaware of its task on {}", id, task.runner.keeper->name));
+    } else if (task.life != order.life || task.timeline != order.moment.timeline) {
+      violation(fmt::format("G7: job {} takes a task of another past", id));
+    } else if (hold != last_holds_.end() && task.attempt <= hold->second && order.attempt > hold->second) {
+      violation(fmt::format("a task of job {} has outlasted its hold", id));
+    }
+  }
+}
+
 void RunWatch::on_part(const Machine& machine, const Part& part) {
   Saved& saved = saved_[part.checkpoint];
   saved.work = part.work;

@@ -19,13 +19,20 @@ class RunWatch {
   void on_start(const Process& keeper, const Order& order, Instant began);
   void on_stop(const Process& keeper, const Order& order);
   void on_resume(const std::string& life) { holds_.erase(life); }
+  // A task of that attempt goes on. Returns its name.
+  [[nodiscard]] std::uint64_t on_linger(const Process& keeper, const Order& order, Instant began);
+  void on_lingerers_end(std::uint64_t name) { lingerers_.at(name).runs = false; }
+  // As on_start().
+  void check_lingerers(const Process& keeper, const Order& order, Instant began, const Layout& layout) const;
 
   void on_part(const Machine& machine, const Part& part);
   [[nodiscard]] Work work_at(const Checkpoint& checkpoint) const { return saved_.at(checkpoint).work; }
 
  protected:
-  void forbid_attempts_after(const std::string& life, std::uint32_t attempts) { holds_[life] = attempts; }
-  void forget_holds() { holds_.clear(); }
+  void forbid_attempts_after(const std::string& life, std::uint32_t attempts) {
+    holds_[life] = last_holds_[life] = attempts;
+  }
+  void forget_holds() { holds_ = last_holds_ = {}; }
   void on_lost_parts(const Machine& machine);
   void check_commit(const Checkpoint& checkpoint) const;
   void check_young(const Checkpoint& cut) const;
@@ -36,6 +43,13 @@ class RunWatch {
   struct Runner {
     const Process* keeper;
     Instant began;
+  };
+  struct Lingerer {
+    Runner runner{};
+    std::string life;
+    std::string timeline;
+    std::uint32_t attempt = 0;
+    bool runs = false;
   };
   struct Saved {
     Work work;
@@ -53,7 +67,9 @@ class RunWatch {
   std::map<std::string, Instant> troubled_until_;
   std::map<std::string, std::map<std::string, std::vector<Runner>>> runners_;  // by life and token
   std::map<std::string, std::uint32_t> holds_;                                 // by life, its last attempt
-  std::set<std::string> lone_;  // the tokens of attempts on one machine
+  std::map<std::string, std::uint32_t> last_holds_;  // the same, even if it has resumed
+  std::vector<Lingerer> lingerers_{1};               // by name
+  std::set<std::string> lone_;                       // the tokens of attempts on one machine
   std::map<Checkpoint, Saved> saved_;
 };
 

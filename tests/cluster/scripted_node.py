@@ -70,6 +70,8 @@ class Domain:
                 if message["type"] == "return":
                     self.send("returned")
                     sys.exit(0)
+                if message["type"] == "linger":
+                    self.send("lingering", running=[], ended=[], memory_bytes=0, has_parked=False, libraries=[])
                 if message["type"] == "outlook" and self.options.outlooks:
                     with open(self.options.outlooks, "a") as outlooks:
                         print(json.dumps(message), file=outlooks)

@@ -144,6 +144,11 @@ def hoard(job: Job) -> int:
     return functools.reduce(mix, values, job.seed)
 
 
+def vigil(job: Job) -> int:
+    lanes = (functools.reduce(mix, range(job.rounds), lane) for lane in range(job.width))
+    return functools.reduce(mix, lanes, job.seed)
+
+
 def sharers(job: Job) -> int:
     state = job.seed
     for _ in range(job.rounds):
@@ -219,7 +224,8 @@ def medley_file(job: Job) -> bytes:
     return b"".join((run * (TILE_WORDS // TILE_PERIOD + 1))[:TILE_WORDS] for run in runs)
 
 
-EVALUATIONS = {"saga": saga, "hoard": hoard, "sharers": sharers, "in-place": in_place, "scan": scan, "talk": talk}
+EVALUATIONS = {"saga": saga, "hoard": hoard, "sharers": sharers, "in-place": in_place, "scan": scan, "talk": talk,
+               "vigil": vigil}
 
 
 @functools.cache

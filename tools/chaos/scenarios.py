@@ -8,6 +8,7 @@ import giving_way_scenarios
 import group_scenarios
 import hermit_scenarios
 import leaving_scenarios
+import lingering_scenarios
 import mail_scenarios
 import majority_scenarios
 import medley_scenarios
@@ -39,6 +40,7 @@ MODULES = (
     restore_scenarios,
     client_scenarios,
     young_scenarios,
+    lingering_scenarios,
 )
 SCENARIOS = {
     name.removeprefix("play_"): scenario

@@ -83,6 +83,7 @@ struct JobRecord {
   double start_seconds = -1;       // from submission until an attempt first ran on every machine
   Json figures = Json::object();
   Json history = Json::array();    // see History
+  std::uint32_t lingers_from = 0;  // as in an Order
   std::uint32_t narrowings = 0;    // attempts that were no failures, and that clients do not count
   GroupTally groups;               // the latest dispatcher's last word, with the events of all
   GroupTally earlier_groups;       // the events of those before it
@@ -100,9 +101,10 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            cores, peak_bytes, checkpoint, checkpointed_on, checkpoint_working, checkpoint_seconds,
            checkpoint_at, checkpoint_effort, earlier_network_bytes, checkpoints, identity, crashes,
            exits_since_checkpoint, earlier_tasks, earlier_cpu_seconds, running, copies, lacking, result,
-           result_figures, start_seconds, figures, history, narrowings, groups, ungrouped, held, segments,
-           protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks, earlier_groups,
-           groups_saved, setback, lessons, emitters_libraries, is_unattended, young, young_cuts)
+           result_figures, start_seconds, figures, history, narrowings, lingers_from, groups, ungrouped, held,
+           segments, protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks,
+           earlier_groups, groups_saved, setback, lessons, emitters_libraries, is_unattended, young,
+           young_cuts)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

@@ -56,6 +56,8 @@ struct Order {
   bool has_mail = false;         // from before this attempt
   std::uint32_t job_width = 1;   // as in a Launch
   Moment moment;                 // at which it was given
+  // Tasks may linger only on a machine that has worked in this attempt or a later one.
+  std::uint32_t lingers_from = 0;
   // These four are for a group, whose order each machine makes for itself.
   Names bundles;                          // as in a Launch
   std::uint64_t bytes_taken = 0;          // of the budget, by the trunk
@@ -70,7 +72,7 @@ struct Order {
 };
 TROTH_JSON(Order, submission, life, submitted_at, attempt, token, machines, boots, working, holders, restore,
            stopped_because, is_trunk, gave_way, whereabouts, job_width, has_mail, narrowings, inherits_groups,
-           moment, young, pending)
+           moment, lingers_from, young, pending)
 
 // How the reason ends for which an attempt gave way with no final cut.
 inline constexpr const char* unsaved_work = ", and its latest work could not be saved in time";

@@ -144,6 +144,8 @@ DomainProcess::~DomainProcess() {
   groups_.kill(pid_);
 }
 
+void DomainProcess::redirect(Events events) const { state_->events = std::move(events); }
+
 void DomainProcess::send(const Json& message) const {
   const bool is_flushing = !state_->unsent.empty();
   state_->unsent += to_text(message) + "\n";

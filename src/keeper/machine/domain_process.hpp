@@ -61,6 +61,10 @@ class DomainProcess {
   DomainProcess& operator=(DomainProcess&&) = delete;
 
   void send(const Json& message) const;
+  // Not from within an event.
+  void redirect(Events events) const;
+  // Its exit is still an event.
+  void kill() const { groups_.kill(pid_); }
 
  private:
   struct State;

@@ -160,6 +160,8 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
   for (const Listener& listener : prepared_->listeners) {
     share_.domains.push_back({Endpoint{machine_.advertised_host, listener.port}.text(), machine_.self.name,
                               machine_.shape.nodes / machine_.shape.domains, machine_.shape.workers});
+    if (events_.lingerers != nullptr)
+      share_.domains.back().lingerers = events_.lingerers->list(share_.domains.size() - 1);
   }
   share_.committed = held_of(order_.restore);
   share_.young = held_of(order_.young);
@@ -270,6 +272,33 @@ void Attempt::follow(const Signal& signal) {
   if (signal.finishing && !before.finishing) finish();
 }
 
+std::vector<Lingerers::Remains> Attempt::take_remains() {
+  std::vector<Lingerers::Remains> all;
+  if (!order_.submission.checkpoints || signal_.finishing || done_ || spoiled() ||
+      share_.verdict.trouble == Trouble::stalled)
+    return all;
+  for (std::size_t local = 0; local < domains_.size(); ++local) {
+    Domain& domain = domains_[local];
+    if (!domain.process || !domain.started || domain.exited || domain.is_refused) continue;
+    all.push_back({order_.attempt, local, std::move(domain.process), domain.pids, share_.identity, prepared_,
+                   auditor(Occasion::checkpoint)});
+  }
+  return all;
+}
+
+void Attempt::tell_of_lingerers() {
+  for (std::size_t local = 0; local < domains_.size(); ++local) {
+    Domain& domain = domains_[local];
+    if (!domain.process || !domain.started || share_.domains[local].lingerers.empty()) continue;
+    const launch::LingererNews news = events_.lingerers->news(local, share_.identity);
+    if (std::exchange(domain.news, news) == news) continue;
+    has_lent_memory_ = has_lent_memory_ || news.memory_bytes != 0;
+    Json message = news;
+    message["type"] = "lingerers";
+    domain.process->send(message);
+  }
+}
+
 void Attempt::tell_root(const Json& message) const {
   if (!domains_.empty() && domains_.front().process) domains_.front().process->send(message);
 }
@@ -338,6 +367,7 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     domain.progress.attempt = order_.attempt;
     domain.activity.note(message, now());
     domain.progress.task_rate = domain.activity.task_rate();
+    if (events_.lingerers != nullptr) events_.lingerers->note_taken(order_.attempt, message);
   } else if (type == "checkpoint_file") {
     on_checkpoint_file(message);
   } else if (type == "checkpoint") {
@@ -357,6 +387,10 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_crashed(domain, message);
   } else if (type == "child_killed") {
     complain(verdict_on_child(message, machine_.groups.has_notice()));
+  } else if (type == "failed" && has_lent_memory_ && message.value("no_memory", false)) {
+    events_.lingerers->forbid();
+    complain({Trouble::exited, "the tasks that lingered from an earlier attempt left too little memory",
+              signalled});
   } else if (type == "failed") {
     const std::string error = message.at("error");
     const Trouble own = message.value("no_memory", false) ? Trouble::no_memory : Trouble::failed;
@@ -446,6 +480,7 @@ void Attempt::on_started(Domain& domain, const Json& message) {
         {Trouble::no_start, fmt::format("the nodes of {} differ in build or arithmetic: {} and {}",
                                         machine_.self.name, share_.identity, identity)});
   }
+  tell_of_lingerers();
   if (!std::ranges::all_of(domains_, &Domain::started)) return;
   for (const Domain& each : domains_)
     share_.pids.insert(share_.pids.end(), each.pids.begin(), each.pids.end());
@@ -632,6 +667,7 @@ Tally Attempt::tally() const {
   Tally total = checkpoint_;
   total.is_young = young_epochs_.contains(total.epoch);
   for (const Domain& domain : domains_) merge(total, domain.progress);
+  if (events_.lingerers != nullptr) events_.lingerers->add_to(total);
   if (mail_ && mail_->is_fetching()) total.is_idle = false;
   if (const std::string note = mail_ ? mail_->note() : ""; !note.empty()) total.note = note;
   if (total.note.empty() && prepared_ && prepared_->output && prepared_->output->was_cut())

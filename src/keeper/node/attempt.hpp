@@ -9,6 +9,7 @@
 #include "keeper/node/checkpoint_copier.hpp"
 #include "keeper/node/desk_door.hpp"
 #include "keeper/node/launcher.hpp"
+#include "keeper/node/lingerers.hpp"
 #include "keeper/node/root_exit.hpp"
 #include "keeper/node/sampler.hpp"
 #include "keeper/node/shared_input_watch.hpp"
@@ -22,6 +23,7 @@ class Attempt {
     Action on_checkpoint;  // the tally has news that should not wait for the next tick
     // A trunk's `groups`, or a group's `done`, and the folder of its files.
     std::function<void(const Json&, const fs::path&)> on_groups;
+    Lingerers* lingerers = nullptr;  // null in a group
   };
   using Addresses = std::function<std::string(const std::string& machine)>;
 
@@ -40,6 +42,10 @@ class Attempt {
   // For an attempt that is over: lets the domains save what they have done since `restore`. Returns false if
   // none could. Otherwise `then` follows, and may destroy this.
   bool salvage(const Checkpoint& restore, const Action& then);
+  // After that: the domains whose tasks might linger.
+  [[nodiscard]] std::vector<Lingerers::Remains> take_remains();
+  // Repeats are harmless.
+  void tell_of_lingerers();
 
   void tell_root(const Json& message) const;
   // For a lone machine, once it is laid out: the addresses that get its checkpoints from now on.
@@ -69,6 +75,7 @@ class Attempt {
     std::vector<int> pids;
     Tally progress;
     DomainActivity activity;
+    std::optional<launch::LingererNews> news;                         // that it was last told
     std::map<std::uint32_t, std::pair<Instant, Instant>> unanswered;  // first and last report of each domain
   };
   struct Question {
@@ -169,9 +176,10 @@ class Attempt {
   std::optional<RootExit> root_exit_;  // which then has the only process
   bool copying_ = false;
   bool probing_ = false;
-  unsigned ticks_in_main_ = 0;  // before any domain of the attempt had started
-  unsigned audits_ = 0;         // under way
-  Verdict held_;                // until they are over
+  bool has_lent_memory_ = false;  // to lingering tasks
+  unsigned ticks_in_main_ = 0;    // before any domain of the attempt had started
+  unsigned audits_ = 0;           // under way
+  Verdict held_;                  // until they are over
   bool done_ = false;
   std::uint64_t next_question_ = 1;
   std::map<std::uint64_t, Question> questions_;

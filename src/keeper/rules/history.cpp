@@ -38,6 +38,10 @@ void History::note_origin(std::uint32_t number, double committed_at, bool is_you
   if (is_young) entries_.back()["young_cut"] = true;
 }
 
+void History::note_lingerers(std::size_t tasks) {
+  if (tasks > 0 && !entries_.empty()) entries_.back()["lingering_tasks"] = tasks;
+}
+
 void History::note_running(std::uint64_t restored_tasks, double at) {
   if (lacks("running_at"))
     entries_.back().update({{"restored_tasks", restored_tasks}, {"running_at", moment(at)}});

@@ -23,6 +23,8 @@ class History {
   void begin(std::uint32_t attempt, std::uint32_t machines, double at);
   // `number` counts the job's checkpoints, and 0 is its root. A young cut has that of the one before it.
   void note_origin(std::uint32_t number, double committed_at, bool is_young = false);
+  // That go on from earlier attempts, or have ended since and left their values.
+  void note_lingerers(std::size_t tasks);
   // These two keep what they were first told.
   void note_running(std::uint64_t restored_tasks, double at);
   void end(const std::string& reason, double at);

@@ -54,12 +54,17 @@ Json pack_layout(const Layout& layout) {
   }
   Names addresses;
   std::ranges::transform(layout.domains, std::back_inserter(addresses), &launch::Domain::address);
+  std::map<std::size_t, std::vector<launch::Lingerer>> lingerers;  // by domain
+  for (std::size_t index = 0; index < layout.domains.size(); ++index) {
+    if (!layout.domains[index].lingerers.empty()) lingerers[index] = layout.domains[index].lingerers;
+  }
   std::vector<std::uint32_t> loaders;
   std::ranges::transform(layout.restore, std::back_inserter(loaders), &launch::Part::domain);
   return {{"attempt", layout.attempt},
           {"key", layout.key},
           {"stretches", stretches},
           {"addresses", addresses},
+          {"lingerers", lingerers},
           {"loaders", loaders},
           {"first_manifest", layout.restore.empty() ? "" : layout.restore.front().manifest},
           {"partners", steps_of(layout.partners)},
@@ -84,6 +89,7 @@ Layout unpack_layout(const Json& packed, const Order& order, const std::vector<S
             {addresses.at(layout.domains.size()), order.machines.at(position), nodes, workers});
     }
   }
+  for (const Json& own : packed.at("lingerers")) own.at(1).get_to(layout.domains.at(own.at(0)).lingerers);
   for (const Json& loader : packed.at("loaders")) layout.restore.push_back({.domain = loader});
   if (!layout.restore.empty()) layout.restore.front().manifest = packed.at("first_manifest");
   for (const SavedPart& part : held) {

@@ -1,6 +1,7 @@
 #include "keeper/supervisor/supervisor.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "folder/log_folder.hpp"
 
@@ -71,6 +72,11 @@ void Supervisor::follow(const std::string& id) {
   if (!job.groups) {
     job.groups = std::make_unique<JobGroups>(
         machine_, tree_, id, [&job] { return job.share.get(); }, [this] { reporter_.request(); });
+    const auto on_news = [this, &job] {
+      if (job.share) job.share->tell_of_lingerers();
+      reporter_.request();
+    };
+    job.lingerers = std::make_unique<Lingerers>(machine_, on_news, [this, id] { follow(id); });
   }
   job.groups->follow_board();
   if (job.share && job.share->share().started) job.identity = job.share->share().identity;
@@ -78,10 +84,14 @@ void Supervisor::follow(const std::string& id) {
     note_committed(id, order->at("restore"));
     if (job.share) retire(id, order->get<Order>().newest_cut());
     if (job.salvaging) return;
+    job.lingerers->follow(*order);
+    if (job.lingerers->is_asking()) return;
     begin(job, *order);
   } else if (const Json& boots = order->at("boots");
              !boots.empty() && boots.back() != job.last_boot && !job.salvaging) {
     follow_spare(job, *order);
+  } else if (!job.share) {
+    job.lingerers->follow(*order);
   }
   if (job.share && stakes_.insert(id).second) reporter_.request();
   if (!stakes_.contains(id)) return;
@@ -92,6 +102,7 @@ void Supervisor::follow(const std::string& id) {
     const Signal signal = *entry;
     if (job.share) job.share->follow(signal);
     note_committed(id, signal.committed);
+    job.lingerers->note_cut(signal.newest_cut());
     machine_.janitor.post([&machine = machine_, id, signal] { machine.checkpoints.collect(id, signal); });
   }
 }
@@ -112,12 +123,13 @@ void Supervisor::retire(const std::string& id, const Checkpoint& restore) {
   Job& job = jobs_.at(id);
   job.salvaging = std::move(job.share);
   reporter_.request();
-  const auto go_on = [this, id] {
-    jobs_.at(id).salvaging.reset();
+  const auto linger = [&job] { job.lingerers->take(std::exchange(job.salvaging, nullptr)->take_remains()); };
+  const auto go_on = [this, id, linger] {
+    linger();
     reporter_.request();
     follow(id);
   };
-  if (!job.salvaging->salvage(restore, go_on)) job.salvaging.reset();
+  if (!job.salvaging->salvage(restore, go_on)) linger();
 }
 
 void Supervisor::begin(Job& job, Order order) {
@@ -128,12 +140,14 @@ void Supervisor::begin(Job& job, Order order) {
   const auto slot = std::ranges::find(order.boots, machine_.self.boot);
   if (slot == order.boots.end()) return;
   const auto position = static_cast<std::size_t>(slot - order.boots.begin());
+  if (position < order.working) job.lingerers->note_attempt(order);
   const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };
   job.share = std::make_unique<Attempt>(
       machine_, std::move(order), position, address_of,
       Attempt::Events{.on_share = [this] { reporter_.request(); },
                       .on_checkpoint = [this] { send_tallies(true); },
-                      .on_groups = std::bind_front(&JobGroups::on_requests, job.groups.get())});
+                      .on_groups = std::bind_front(&JobGroups::on_requests, job.groups.get()),
+                      .lingerers = job.lingerers.get()});
 }
 
 // Within an attempt, only the spare of a lone machine changes.
@@ -163,6 +177,7 @@ void Supervisor::send_report() {
   for (const auto& [id, job] : jobs_) {
     if (job.salvaging) report_.shares[id] = {.pids = job.salvaging->share().pids};
     if (job.share) report_.shares[id] = job.share->share();
+    for (const int pid : job.lingerers->pids()) report_.shares[id].pids.push_back(pid);
     job.groups->add_to(report_);
   }
   send_tallies(false);
@@ -178,7 +193,15 @@ void Supervisor::send_tallies(bool urgent) {
 }
 
 void Supervisor::tick() {
+  const auto works = [](const Job& job) {
+    return (job.share && !job.share->share().domains.empty()) || job.groups->attempt() != nullptr;
+  };
+  const Json* const leavers = tree_.find(departures_key);
+  // A job that is between attempts may lose this machine.
+  const bool is_taken = std::ranges::any_of(std::views::values(jobs_), works) ||
+                        (leavers != nullptr && leavers->contains(machine_.self.name));
   for (auto& [id, job] : jobs_) {
+    job.lingerers->tick(is_taken && !works(job) && !job.share);
     if (job.share) job.share->tick();
     job.groups->tick();
   }

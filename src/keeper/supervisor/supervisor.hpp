@@ -35,6 +35,7 @@ class Supervisor {
     std::string identity;   // of the nodes that it last started here
     std::string last_boot;  // in its order
     std::set<std::string> blobs;
+    std::unique_ptr<Lingerers> lingerers;
     std::unique_ptr<Attempt> share;
     std::unique_ptr<Attempt> salvaging;  // the last share, which the next must wait for
     std::unique_ptr<JobGroups> groups;

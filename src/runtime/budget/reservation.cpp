@@ -20,7 +20,7 @@ bool ships(Task& task) {
   const auto is_foreign_promise = [](const Handle& handle) {
     return handle.role == Role::promise && handle.cell != nullptr && handle.cell->away;
   };
-  return task.result->away ||
+  return task.present_result().away ||
          (task.arguments != nullptr && std::ranges::any_of(task.arguments->handles(), is_foreign_promise));
 }
 

@@ -1,6 +1,7 @@
 #include "runtime/checkpoint/restorer.hpp"
 #include "runtime/place/route.hpp"
 #include "runtime/store/block_store.hpp"
+#include "runtime/task/lingerers.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -171,6 +172,7 @@ void Restorer::submit(Task& task) {
   for (const Handle& handle : task.arguments->handles()) {
     if (handle.role == Role::promise && handle.cell != nullptr) task.hold(*handle.cell->origin);
   }
+  steer_to_lingerer(domain_, task);
   warm_or_keep_here(context_, task);
   if (task.spec.duty() == Duty::entry && task.start_domain != domain_.index)
     domain_.memos.remove(context_, *task.arguments);

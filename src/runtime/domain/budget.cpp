@@ -54,11 +54,14 @@ std::string why_not_evicted(const Domain& domain) {
 
 }  // namespace
 
-std::size_t Budget::beside_heap() const { return domain_.cells.resident_bytes() + threads_bytes_; }
+std::size_t Budget::beside_heap() const {
+  return domain_.cells.resident_bytes() + beside_bytes_.load(relaxed);
+}
 
 void Budget::count_threads() {
   const std::size_t counted = std::max(domain_.scheduler.workers(), uncounted_workers) - uncounted_workers;
   threads_bytes_ = std::min(counted * worker_bytes, limit_ / 16);
+  count_lingering(0);
 }
 
 std::size_t Budget::used() const {

@@ -117,6 +117,8 @@ class Budget {
   void count_unfinished(std::int64_t tasks);
   // What the transport holds outside the heap, for chains that are unsent or unacknowledged.
   void count_backlog(std::size_t bytes);
+  // What the processes of earlier attempts hold, for the tasks that linger in them.
+  void count_lingering(std::size_t bytes) { beside_bytes_.store(threads_bytes_ + bytes, relaxed); }
   void count_copies(std::int64_t bytes) { copies_.fetch_add(bytes, std::memory_order_relaxed); }
   // Copies that a relay's windows keep, which evicting them would not free.
   void count_relayed(std::int64_t bytes) { relayed_.fetch_add(bytes, std::memory_order_relaxed); }
@@ -179,6 +181,7 @@ class Budget {
   const std::size_t limit_;
   Domain& domain_;
   std::size_t threads_bytes_ = 0;
+  std::atomic<std::size_t> beside_bytes_{0};  // those, and the lingering tasks'
   std::atomic<std::size_t> tight_;
   std::atomic<std::size_t> ceiling_;
   std::atomic<std::size_t> trickle_floor_{0};

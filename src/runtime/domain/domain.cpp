@@ -42,6 +42,11 @@ std::span<T> construct(std::span<std::byte>& rest, std::size_t count) {
 
 }  // namespace
 
+void Attempt::add_lingerers(DomainIndex domain, std::span<const launch::Lingerer> more) {
+  for (const launch::Lingerer& each : more)
+    lingerers.insert(std::ranges::upper_bound(lingerers, each.name, {}, &Lingerer::name), {each, domain});
+}
+
 std::size_t Domain::mapping_bytes(std::size_t budget_bytes, Topology::Shape shape, std::uint32_t domains) {
   // The heap has slack beyond the budget, so that the budget's clear error comes before a full heap.
   const std::size_t heap_bytes = 2 * budget_bytes + (std::size_t{256} << 20);

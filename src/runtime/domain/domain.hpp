@@ -9,6 +9,7 @@
 
 #include "base/clock.hpp"
 #include "launch/input_checksums.hpp"
+#include "launch/lingering.hpp"
 #include "launch/placed_inputs.hpp"
 #include "launch/trace.hpp"
 #include "memory/heap.hpp"
@@ -35,6 +36,7 @@ namespace troth::runtime {
 
 class DirectInputs;
 struct Routes;
+struct Seat;
 
 // What all domains of an attempt agree on.
 struct Attempt {
@@ -64,7 +66,12 @@ struct Attempt {
   bool is_driven = false;  // its root is spawned only when its driver closes
   // The job's error if the standard input has been read as it may not be, or else null.
   const char* (*misuse_of_input)() = []() -> const char* { return nullptr; };
+  struct Lingerer : launch::Lingerer {
+    DomainIndex domain = 0;
+  };
+  std::vector<Lingerer> lingerers{};  // in order of their names; see task/lingerers.hpp
 
+  void add_lingerers(DomainIndex domain, std::span<const launch::Lingerer> more);
   [[nodiscard]] Space space_of(DomainIndex domain) const { return number << 16 | domain; }
 };
 
@@ -205,6 +212,8 @@ struct Domain {
   std::atomic<bool> must_not_guess{false};  // every handle that leaves says so; see promise/foresight.hpp
   WatchedTasks watched{};                   // by their names; see TaskSpec::watched
   Memos memos{};
+  Seat* seats = nullptr;  // for its own lingerers, in the same order
+  std::size_t seat_count = 0;
 };
 
 inline bool is_withheld(const Domain& domain, const TaskSpec& spec) {

@@ -49,6 +49,8 @@ struct WorkerState {
   std::atomic<bool> locked_out{false};     // if it is running: it waits for a lock of a blocked task's
   std::atomic<Instant> locks_out_since{Instant::max()};  // if it is blocked, and others wait for it so
   std::atomic<bool> awaits_keeper{false};                // if it is running: so it is not stuck
+  std::atomic<bool> is_seated{false};                    // it leaves its core to a lingering task
+  std::atomic<bool> is_parked{false};                    // for good; see job/lingering.hpp
   std::atomic<int> thread_id{0};
   alignas(64) KeptSpawns kept;
   std::atomic<Epoch> epoch{1};                 // nothing that it runs from now on is older

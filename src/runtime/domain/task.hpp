@@ -128,6 +128,8 @@ struct alignas(64) Task {
   // The first few waiters come too if `wide`, at the risk of taking lines from the next object in memory.
   void prefetch_record(bool wide) const { wide ? prefetch_to_write<5>(this) : prefetch_to_write<2>(this); }
 
+  // For its own thread, while it runs. A task that lingers is given another; see job/lingering.hpp.
+  Cell& present_result() { return *std::atomic_ref(result).load(std::memory_order_acquire); }
   // The values that it needs in order to go on.
   std::span<Waiter> awaited() { return coroutine != nullptr ? std::span(&coroutine->waiter, 1) : waiters(); }
   Parcel*& value_for(Waiter& waiter) {

@@ -8,6 +8,7 @@
 #include "runtime/domain/domain.hpp"
 #include "runtime/foreign/handles.hpp"
 #include "runtime/task/process_domain.hpp"
+#include "runtime/task/task_kinds.hpp"
 #include "troth/detail/driver_calls.hpp"
 #include "troth/task.hpp"
 
@@ -225,6 +226,7 @@ int troth_register_bridged(const char* name, troth_function* function, int argum
                          static_cast<std::uint32_t>(functions.size())});
     Function& added = functions.back();
     added.kind = detail::register_kind({.invoke = &invoke, .name = added.name, .forwards = true});
+    runtime::note_optional_forwarding(added.kind);
     by_name[added.name] = &added;
   });
 }

@@ -69,7 +69,7 @@ Json Inspector::observe_nodes() {
       tasks += thread.finished.get();
       ready += thread.queue.size() + thread.tied.size() + thread.bound.size() + thread.dealt.size();
       if (seen.task == before.task && seen.work_nanoseconds == before.work_nanoseconds) {
-        if (!peek_.running_on(thread)) continue;
+        if (!peek_.running_on(thread) && !thread.is_seated.load()) continue;
         busy += 1;
         longest_task_seconds_ = std::max(longest_task_seconds_, seconds(now - before.unchanged_since));
         continue;

@@ -39,6 +39,12 @@ const launch::Stillness& TaskWatch::look() {
   return stillness_;
 }
 
+bool TaskWatch::has_helpers(const Domain& domain) {
+  TaskWatch watch(domain, "");
+  watch.look_at_helpers();
+  return !watch.sights_.empty();
+}
+
 launch::Stillness TaskWatch::look_at(const WorkerState& thread, Watch& watch,
                                      std::optional<Helpers>& helpers) {
   const std::array<std::int64_t, 3> counts{thread.finished.get(), thread.work_nanoseconds.get(),
@@ -51,7 +57,7 @@ launch::Stillness TaskWatch::look_at(const WorkerState& thread, Watch& watch,
   }
   watch.age += passed_;
   // A wait for memory is the runtime's doing, and the task that is stuck may be its cause.
-  if (thread.state.load() == WorkerState::blocked || thread.locked_out.load())
+  if (thread.state.load() == WorkerState::blocked || thread.locked_out.load() || thread.is_parked.load())
     return {.any_stirs = has_gone_on};
   const Life life = has_gone_on || thread.awaits_keeper.load()
                         ? Life::computes

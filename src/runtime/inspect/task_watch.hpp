@@ -19,6 +19,8 @@ class TaskWatch {
 
   // For one thread, which need not hold the agent. Call it once a second or more.
   const launch::Stillness& look();
+  // Whether the program has any thread or process of its own.
+  [[nodiscard]] static bool has_helpers(const Domain& domain);
 
  private:
   // What a thread has done since the last look.

@@ -11,6 +11,7 @@
 #include "base/clock.hpp"
 #include "launch/extent.hpp"
 #include "launch/groups.hpp"
+#include "launch/lingering.hpp"
 #include "launch/mail.hpp"
 #include "launch/spending.hpp"
 #include "runtime/domain/bytes.hpp"
@@ -158,6 +159,10 @@ class Host {
   virtual void save_failed(Epoch epoch, std::string_view error) = 0;
   // The answer to Housekeeper::salvage(). The part has no files if it failed.
   virtual void salvaged(Epoch epoch, const SavedPart& part) = 0;
+  // These two follow Housekeeper::linger(). The second stops a worker for good, wherever it is. It returns
+  // false if something of that worker's task might go on, or hinder its next run.
+  virtual void lingering(const launch::Remnant& /*remnant*/) {}
+  virtual bool park(std::uint32_t /*worker*/) { return false; }
   // In domain 0, once every domain has resumed from a checkpoint that had finished this many tasks.
   virtual void restored(std::uint64_t /*tasks*/) {}
   virtual void restore_failed(const std::string& file, std::string_view error) = 0;

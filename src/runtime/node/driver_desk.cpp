@@ -78,10 +78,14 @@ DriverDesk::DriverDesk(const launch::Launch& launch, Domain& domain, Threads& th
   start_patiently([this] { thread_ = std::thread([this] { run(); }); });
 }
 
-DriverDesk::~DriverDesk() {
-  stops_.store(true);
+void DriverDesk::stop() {
+  if (stops_.exchange(true)) return;
   eventfd_write(bell_, 1);
   thread_.join();
+}
+
+DriverDesk::~DriverDesk() {
+  stop();
   for (const int descriptor : {bell_, listener_, drivers_exit_}) close(descriptor);
 }
 

@@ -22,6 +22,8 @@ class DriverDesk {
   DriverDesk& operator=(const DriverDesk&) = delete;
 
   void note_synced(Epoch epoch);
+  // Returns once its thread has ended.
+  void stop();
 
  private:
   struct Get {

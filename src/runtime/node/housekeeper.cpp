@@ -9,6 +9,7 @@ namespace troth::runtime {
 namespace {
 
 constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
+constexpr Duration longest_grace = std::chrono::milliseconds(50);
 constexpr Duration most_patience = std::chrono::milliseconds(1);
 // A scan takes cache lines from every busy worker, so with more of them it comes less often.
 constexpr Duration scan_interval_each = std::chrono::microseconds(12);
@@ -42,7 +43,9 @@ Housekeeper::Housekeeper(Domain& domain, Host& host, const MakeTransport& make_t
           domain, [&host](std::function<void()> work) { host.beside_background(std::move(work)); },
           options.restores),
       clocks_(domain, messenger_, options.compares_clocks),
+      grace_(std::min(longest_grace, options.checkpoint_interval.value_or(longest_grace))),
       last_spawns_(domain.scheduler.workers()) {
+  seat_lingerers(context_);
   if (!options.surveys) survey_.stop();
   advance_coarse_clock(domain, domain.clock.now());  // workers may queue tasks before the first step
   if (options.restores) {
@@ -70,9 +73,17 @@ void Housekeeper::pump(bool by_worker) {
   if (domain.has_failed() && !std::exchange(reported_failure_, true)) host_.failed(domain.failure.data());
 }
 
+void Housekeeper::linger() {
+  lingers_.store(true);
+  restorer_.done() ? void(lingering_.emplace(context_, host_, messenger_, checkpointer_, grace_))
+                   : host_.lingering({});
+}
+
 void Housekeeper::step(bool by_worker) {
   Domain& domain = domain_;
   const Instant now = domain.clock.now();
+  if (lingering_ && !by_worker) lingering_->tend(now);
+  if (lingers()) return;
   advance_coarse_clock(domain, now);
   if (!domain.alone()) measure_network(now);
   messenger_.dispatch([this](Message& message) { on_message(message); });
@@ -113,6 +124,8 @@ void Housekeeper::step(bool by_worker) {
 
 Instant Housekeeper::next_deadline() const {
   if (reported_failure_) return Instant::max();
+  if (lingers())
+    return lingering_ && !lingering_->is_over() ? domain_.clock.now() + Lingering::tick : Instant::max();
   if (messenger_.has_mail() || waves_.has_news()) return {};
   const rma::Transport* const transport = messenger_.transport();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),

@@ -9,6 +9,7 @@
 #include "runtime/checkpoint/checkpointer.hpp"
 #include "runtime/checkpoint/restorer.hpp"
 #include "runtime/job/conductor.hpp"
+#include "runtime/job/lingering.hpp"
 #include "runtime/job/machine_survey.hpp"
 #include "runtime/node/clock_comparison.hpp"
 #include "runtime/node/poller.hpp"
@@ -52,6 +53,10 @@ class Housekeeper {
   Epoch pause(bool paused) { return checkpointer_.pause(paused); }
   // The attempt is over, and the next will start from checkpoint `base` of this one. Call it at most once.
   void salvage(Epoch base) { checkpointer_.salvage(base); }
+  // The attempt is over, and any salvage too. Call it at most once.
+  void linger();
+  [[nodiscard]] bool lingers() const { return lingers_.load(relaxed); }  // for any thread
+  void hear(const launch::LingererNews& news) { hear_of_lingerers(context_, news); }
   void group_returned(GroupResult result) { conductor_.groups().returned(std::move(result)); }
   void mail_answered(std::uint32_t serial, bool is_ready) {
     is_ready ? conductor_.mail().ready(serial) : conductor_.mail().unsent(serial);
@@ -90,6 +95,9 @@ class Housekeeper {
   DiskWorker disk_worker_;
   ClockComparison clocks_;
   RoundChooser rounds_;
+  const Duration grace_;  // see Lingering
+  std::optional<Lingering> lingering_;
+  std::atomic<bool> lingers_{false};
   std::vector<std::uint64_t> last_spawns_;  // how many each worker had kept back by the last tick
   Instant next_tick_;
   Instant next_scan_;  // of the workers' queues

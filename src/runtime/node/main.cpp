@@ -26,6 +26,7 @@
 #include "runtime/guest/startup_pages.hpp"
 #include "runtime/inspect/crash.hpp"
 #include "runtime/inspect/output_files.hpp"
+#include "runtime/node/parking.hpp"
 #include "runtime/node/process_host.hpp"
 #include "runtime/node/starting.hpp"
 #include "runtime/store/memory_disk.hpp"
@@ -138,6 +139,8 @@ Attempt attempt_of(const launch::Launch& launch, std::vector<std::string> argume
   attempt.envelope_prefix = launch.control_fd >= 0 ? launch::envelope_prefix : draft_prefix();
   attempt.job_width = std::max(launch.job_width, 1U);
   attempt.inherits_groups = launch.inherits_groups;
+  for (DomainIndex index = 0; const launch::Domain& domain : launch.domains)
+    attempt.add_lingerers(index++, domain.lingerers);
   attempt.is_driven = entry == nullptr && launch.bundles.empty();
   if (entry == nullptr) attempt.entry = [](std::vector<std::string>) { return ready(report{}); };
   if (launch.is_trunk) attempt.kind = Attempt::Kind::trunk;
@@ -243,6 +246,7 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
     leave_notice_to_keeper(processes.files.indivisible() >= 0);
+    if (attempt.checkpoints) allow_parking();
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));

@@ -26,6 +26,7 @@
 #include "runtime/inspect/memory_census.hpp"
 #include "runtime/inspect/output_files.hpp"
 #include "runtime/node/driver_desk.hpp"
+#include "runtime/node/parking.hpp"
 #include "runtime/node/starting.hpp"
 
 namespace troth::runtime {
@@ -182,6 +183,18 @@ void ProcessHost::obey(const nlohmann::json& order) {
     libraries_->take(true);
   } else if (type == "salvage") {
     threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.salvage(order.at("epoch")); });
+  } else if (type == "linger") {
+    if (desk_) desk_->stop();
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.linger(); });
+    dup2(STDIN_FILENO, launch_.listener_fd);  // the next attempt may need its port
+    tell_progress();
+  } else if (type == "lingerers") {
+    const launch::LingererNews news = order;
+    for (const std::vector<std::byte>& bytes : news.libraries) {
+      ByteReader in(bytes);
+      libraries_->inherit(OpenedLibraries::decode(in));
+    }
+    threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.hear(news); });
   } else if (type == "group_returned") {
     threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.group_returned(order); });
   } else if (type == "mail_ready" || type == "mail_unsent") {
@@ -242,6 +255,7 @@ void ProcessHost::tell_progress() {
         {"nodes", inspector_.observe_nodes()},
         {"longest_task_seconds", inspector_.longest_task_seconds()},
         {"stillness", task_watch_.look()},
+        {"taken", taken_values(domain_)},
         {"hot", inspector_.hot_promises()}});
 }
 
@@ -401,6 +415,17 @@ void ProcessHost::save_failed(Epoch epoch, std::string_view error) {
 }
 
 void ProcessHost::salvaged(Epoch epoch, const SavedPart& part) { tell_part("salvaged", epoch, part); }
+
+void ProcessHost::lingering(const launch::Remnant& remnant) {
+  ByteWriter libraries;
+  if (!remnant.ended.empty()) opened_libraries().encode(libraries);
+  nlohmann::json message = remnant;
+  message.update({{"type", "lingering"},
+                  {"libraries", std::vector(libraries.bytes().begin(), libraries.bytes().end())}});
+  tell(message);
+}
+
+bool ProcessHost::park(std::uint32_t worker) { return park_worker(domain_, worker); }
 
 void ProcessHost::restored(std::uint64_t tasks) {
   if (has_keeper()) tell({{"type", "restored"}, {"tasks", tasks}});

@@ -339,13 +339,15 @@ bool WorkerPool::fall_asleep(Own& own) {
 }
 
 WorkerPool::Rest WorkerPool::make_progress(std::optional<Poller>& poller) {
-  if (poller && (!has_rounds() || begin_round(now()) || domain_.has_failed())) poller->drive();
+  const bool lingers = housekeeper_->lingers();
+  if (poller && !lingers && (!has_rounds() || begin_round(now()) || domain_.has_failed())) poller->drive();
   // A worker that is keeping house may have lost its core, and the network must not wait for it.
   Instant deadline = now() + soon;
   if (const std::unique_lock hold(housekeeper_lock_, std::try_to_lock); hold) {
     housekeeper_->pump();
     deadline = housekeeper_->next_deadline();
   }
+  if (lingers) return {deadline, false};
   const Instant time = now();
   if (has_rounds() && !domain_.has_failed()) {
     shared_.left_to_workers.store(false);

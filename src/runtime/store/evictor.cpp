@@ -69,7 +69,10 @@ void Evictor::search(ThreadContext& context) {
     victims_.erase(victims_.begin(), victims_.begin() + std::ssize(victims_) / 2);
 }
 
-bool Evictor::cool(ThreadContext& context, Victim victim) {
+bool Evictor::cool(ThreadContext& context, Victim victim, Block* common) {
+  const auto stub_for = [common](const Slice& slice) {
+    return common != nullptr ? common : slice.owner->stub.load(relaxed);
+  };
   std::vector<Block*> freed;
   {
     const RestingParcel resting(domain_.store, victim.slot);
@@ -80,7 +83,7 @@ bool Evictor::cool(ThreadContext& context, Victim victim) {
     if (hold.is_pinned()) return false;
     bool is_written = true;
     visit_bulk(*resting, [&](std::size_t /*offset*/, const Slice& slice) {
-      is_written = is_written && (!may_turn_cold(slice) || slice.owner->stub.load(relaxed) != nullptr);
+      is_written = is_written && (!may_turn_cold(slice) || stub_for(slice) != nullptr);
     });
     // The slot may have another parcel by now.
     if (!is_written || bulk_bytes(*resting) == 0) return false;
@@ -90,7 +93,7 @@ bool Evictor::cool(ThreadContext& context, Victim victim) {
     }
     rebind_slices(*resting, [&](std::size_t /*offset*/, Slice& slice) {
       if (!may_turn_cold(slice)) return;
-      Block* const stub = ThreadContext::retain(*slice.owner->stub.load(relaxed));
+      Block* const stub = ThreadContext::retain(*stub_for(slice));
       slice.data = pointer_into(*stub, offset_in_block(slice));
       freed.push_back(std::exchange(slice.owner, stub));
       hold.set_cold(true);
@@ -138,6 +141,14 @@ Evictor::Outcome Evictor::evict(ThreadContext& context, std::size_t bytes, std::
   search(context);
   if (evict_victims(context, bytes, least_age)) return Outcome::evicted;
   return met_readers_ ? Outcome::must_wait : Outcome::futile;
+}
+
+void Evictor::discard_all(ThreadContext& context) {
+  domain_.store.is_used.store(false);  // so nothing is read ahead
+  Block& nowhere = *context.new_block(0);
+  nowhere.stub.store(&nowhere);
+  for (std::uint32_t slot = 0; slot < domain_.cells.touched().size(); ++slot)
+    cool(context, {slot, 0}, &nowhere);
 }
 
 bool Evictor::open(ThreadContext& context, Cell& home) {

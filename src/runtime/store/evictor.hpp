@@ -18,6 +18,8 @@ class Evictor {
 
   // Evicts about `bytes`, or a batch if that is less, of what has been unused for `least_age` of turnover.
   Outcome evict(ThreadContext& context, std::size_t bytes, std::uint32_t least_age = 0);
+  // Lets go of the blocks of all that is not pinned, and writes nothing. They can never be read again.
+  void discard_all(ThreadContext& context);
 
   // These two return false if a block is damaged.
   // Reads a home's value back, and opens its window. Requires: the caller holds the cell.
@@ -36,7 +38,8 @@ class Evictor {
   bool inspect(ThreadContext& context, std::uint32_t slot, const RestingParcel& resting, const Visit& visit);
   void search(ThreadContext& context);
   bool evict_victims(ThreadContext& context, std::size_t bytes, std::uint32_t least_age);
-  bool cool(ThreadContext& context, Victim victim);
+  // Each block gives way to its own stub, unless there is a `common` one.
+  bool cool(ThreadContext& context, Victim victim, Block* common = nullptr);
 
   Domain& domain_;
   std::vector<Victim> victims_;  // the next to go is last

@@ -54,6 +54,11 @@ class Meter {
     if (ordinal % 8 == 0 || ordinal < 4 || spawn_path_ == 0) spawn_path_ = path();
     stamp(arguments, spawn_path_);
   }
+  // The running segment says nothing of how long its kind takes.
+  void discard() {
+    timed_ = false;
+    usual_ = 0;
+  }
   void end() { timed_ ? stop_clock() : thread_.work_nanoseconds.add(usual_); }
   // Writes out what has been traced.
   void flush();

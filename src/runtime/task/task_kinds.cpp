@@ -16,6 +16,11 @@ namespace {
 
 constinit std::optional<std::uint32_t> late_kind;
 
+std::set<std::uint32_t>& optional_forwarders() {
+  static std::set<std::uint32_t> kinds;
+  return kinds;
+}
+
 void refuse_late_task(detail::Invocation /*call*/) {
   throw error(
       "a task was spawned by a library that was opened after troth::run began, so other nodes would lack it; "
@@ -45,6 +50,12 @@ std::string_view programs_name(std::string_view name) {
 
 void close_task_kinds() {
   late_kind = detail::register_kind({&refuse_late_task, "(of a library opened late)"});
+}
+
+void note_optional_forwarding(std::uint32_t kind) { optional_forwarders().insert(kind); }
+
+bool always_forwards(std::uint32_t kind) {
+  return task_kinds()[kind].forwards && !optional_forwarders().contains(kind);
 }
 
 std::string task_kinds_fingerprint(const std::vector<std::uintptr_t>& libraries) {

@@ -11,6 +11,10 @@ namespace troth::runtime {
 // Call as the job starts. A task of a library that is opened later fails by name, since other nodes lack it.
 void close_task_kinds();
 
+// The kind `forwards`, but each of its tasks chooses whether to, as a C function does.
+void note_optional_forwarding(std::uint32_t kind);
+[[nodiscard]] bool always_forwards(std::uint32_t kind);
+
 // A word of the form " NAME=VALUE" for the order of the kinds, or nothing if they are all in one file.
 // A library is known by its name and its place among `libraries`, which are addresses, since two may have one
 // name.

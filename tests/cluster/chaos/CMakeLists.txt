@@ -20,6 +20,7 @@ chaos_test(chaos_giving_way notice hold preemption)
 chaos_test(chaos_leaving notice_while_others_away notice_in_a_stall damage_before_a_move:1-2 replaced_under_a_hold:1-2)
 chaos_test(chaos_early early_faults one_lane)
 chaos_test(chaos_mail talks_briefly)
+chaos_test(chaos_lingering long_tasks_and_losses)
 chaos_test(chaos_young loss_in_copy heir_lost power_cut_after_young_cuts loss_in_promotion given_up_in_young_cuts
            hold_in_repair)
 

@@ -33,11 +33,12 @@ long noted(const Arguments& arguments, const std::string& who, long value) {
   return value;
 }
 
-long idle(const Arguments& arguments, troth::buffer<long> given) {
+// It returns a future, so that it cannot linger.
+future<long> idle(const Arguments& arguments, troth::buffer<long> given) {
   troth::buffer<long> own = troth::writable(std::move(given));
   ++*own.mutable_data();
   await_gate(arguments, "idle");
-  return own[0];
+  return troth::ready(own[0]);
 }
 
 future<long> busy(const Arguments& arguments, troth::promise<long> early) {

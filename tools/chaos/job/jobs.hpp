@@ -62,6 +62,8 @@ troth::future<troth::report> hermits(Shape shape, const std::string& gate);
 troth::future<troth::report> systems(Shape shape, const std::string& trouble, const std::string& gate);
 // One coroutine that awaits `width` words each round.
 troth::task<troth::report> driver(Shape shape);
+// `width` chains of `rounds` plain tasks, each of which leaves a trail as it begins.
+troth::task<troth::report> vigil(Shape shape);
 // One coroutine that awaits through helpers, `width` words and a few small values each round.
 troth::task<troth::report> saga(Shape shape);
 // Keeps `width` values of 1 MiB alive, and replaces one each round.

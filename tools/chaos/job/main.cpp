@@ -21,6 +21,7 @@ troth::future<troth::report> root(const std::vector<std::string>& args) {
   if (kind.starts_with("systems-"))
     return troth::spawn<chaos::systems>(shape, kind.substr(kind.find('-') + 1), word(6));
   if (kind == "driver") return troth::spawn<chaos::driver>(shape);
+  if (kind == "vigil") return troth::spawn<chaos::vigil>(shape);
   if (kind == "saga") return troth::spawn<chaos::saga>(shape);
   if (kind == "hoard") return troth::spawn<chaos::hoard>(shape);
   if (kind == "sharers") return troth::spawn<chaos::sharers>(shape);

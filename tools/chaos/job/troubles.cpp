@@ -45,6 +45,12 @@ troth::buffer<Word> produce(Word value, Word words, Word milliseconds) {
   return make_payload(value, words);
 }
 
+Word keep_watch(Shape shape, Word lane, Word round, Word before) {
+  leave_trail(shape.seed, lane, round);
+  nap(shape.nap_ms);
+  return mix(before, round);
+}
+
 Word always_crashes(Word gate) { return gate + static_cast<Word>(std::raise(SIGSEGV)); }
 
 void set_both(Word gate, promise<Word> target) {
@@ -103,6 +109,16 @@ task<report> driver(Shape shape) {
     value = mix(read_payload(words), round);
   }
   co_return text_report(std::to_string(value));
+}
+
+task<report> vigil(Shape shape) {
+  std::vector<future<Word>> lanes;
+  for (Word lane = 0; lane < shape.width; ++lane) {
+    future<Word>& last = lanes.emplace_back(troth::ready(lane));
+    for (Word round = 0; round < shape.rounds; ++round)
+      last = spawn<keep_watch>({.place = troth::on_machine(lane + 1)}, shape, lane, round, last);
+  }
+  co_return text_report(std::to_string(co_await spawn<fold>(shape.seed, lanes)));
 }
 
 task<report> crash(Shape shape) {

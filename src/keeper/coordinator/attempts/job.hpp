@@ -211,6 +211,8 @@ class Job {
   void give_way(std::string reason) { current_->stop(std::move(reason), Ending::Kind::gives_way); }
   void fail(std::string error) { current_->stop(std::move(error), Ending::Kind::fails_job); }
   void close_attempt(const Ending& ending);
+  // No task of the attempts so far goes on beyond them.
+  void stop_lingering() { record_.lingers_from = record_.attempts + 1; }
   void end(const std::string& state, const std::string& error);
   void publish(std::string_view prefix, Json value);
   [[nodiscard]] double seconds() const;

@@ -78,7 +78,8 @@ Order Job::whole_order() const {
           .young = record_.young.cut,
           .pending = pending_.cut,
           .is_trunk = allows_groups(),
-          .moment = leadership_.ledger.moment()};
+          .moment = leadership_.ledger.moment(),
+          .lingers_from = record_.lingers_from};
 }
 
 void Job::begin_attempt(Placement::Choice choice) {
@@ -144,7 +145,9 @@ void Job::drive() {
   const Share& root = *run.share_of(0);
   if (root.result.hash.empty()) {
     const std::string stuck = restarts_.judge_stillness(current_->tally().stillness, now());
-    return stuck.empty() ? settle_checkpoint() : stop(stuck);
+    if (stuck.empty()) return settle_checkpoint();
+    stop_lingering();
+    return stop(stuck);
   }
   note_groups(root.figures.value("groups", GroupTally()));
   record_.groups.out = record_.groups.tasks = 0;
@@ -249,6 +252,9 @@ void Job::lay_out() {
   const double cut_at = layout.origin == Layout::Origin::pending ? pending_.at : record_.checkpoint_at;
   layout.restore.empty() ? history().note_origin(0, 0)
                          : history().note_origin(record_.checkpoints, cut_at, layout.is_past_checkpoint());
+  std::size_t lingerers = 0;
+  for (const launch::Domain& domain : layout.domains) lingerers += domain.lingerers.size();
+  history().note_lingerers(lingerers);
   current_->lay_out(layout, record_);
 }
 
@@ -435,6 +441,10 @@ void Job::close_attempt(const Ending& ending) {
     log_line(fmt::format("job {}: attempt {} stops: {}", record_.submission.id, record_.attempts, reason));
   last_failure_ = waiting_ = reason;
   note_spent(current_->tally());
+  // A machine that missed this attempt has tasks that may have run elsewhere since.
+  if (current_->is_laid_out()) record_.lingers_from = std::max(record_.lingers_from, record_.attempts);
+  if (const auto& asked = current_->demands().reallotment; reason.empty() || (asked && asked->forced))
+    stop_lingering();
   // The order that matters is the one in which the checkpoint was made.
   if ((current_->is_laid_out() && !current_->is_on_trial()) || !placement_.has_preference())
     placement_.prefer(current_->order().machines, current_->order().working);

@@ -153,10 +153,14 @@ std::string Job::set_held(bool held, bool is_unattended) {
   if (record_.held == held && record_.is_unattended == is_unattended) return "";
   record_.held = held;
   record_.is_unattended = is_unattended;
+  if (held) stop_lingering();
   if (!current_) {
     waiting_.clear();
     waits_for_.clear();
     placement_.step_aside();
+    // Its machines must hear of the hold, so whatever was moving its checkpoint begins again.
+    if (held && std::exchange(mover_, nullptr)) sheltered_version_ = 0;
+    if (held && record_.attempts > 0) publish(order_prefix, idle_order());
   }
   record_.setback = {};
   review_crew();

@@ -1,0 +1,59 @@
+// Lets a domain's long tasks end although its attempt is over. task/lingerers.hpp has how a later one takes
+// their values.
+//
+// The domain is sealed and paused, and keeps house no more. A running task *lingers* if it is plain, has had
+// no effect, holds no promise and returns no future. Its result becomes a cell of our own, and otherwise it
+// ends as it would have. Every other worker must sleep or be *parked* before the keeper hears of any
+// lingerer, since the next attempt runs its task again. Whatever goes wrong, the keeper is told that nothing
+// runs.
+#pragma once
+
+#include "runtime/job/conductor.hpp"
+#include "runtime/task/lingerers.hpp"
+
+namespace troth::runtime {
+
+class Lingering {
+ public:
+  static constexpr std::chrono::milliseconds tick{2};
+
+  // A task that ends within `grace` is not worth keeping, or parking.
+  Lingering(Worker& context, Host& host, Messenger& messenger, Checkpoints& checkpoints, Duration grace);
+
+  // It is never called by a worker.
+  void tend(Instant now);
+  [[nodiscard]] bool is_over() const { return told_ && told_->running.empty(); }
+
+ private:
+  struct Kept {
+    launch::Lingerer task;
+    Fingerprint fingerprint{};
+    Cell* result = nullptr;
+    std::uint32_t steps = 0;  // of its bookmark, which each effect advances
+    Instant ran_at;           // when it was last seen not to wait for memory
+  };
+
+  [[nodiscard]] WorkerState& thread_of(const Kept& kept) const {
+    return domain_.scheduler.threads()[kept.task.worker];
+  }
+  [[nodiscard]] bool is_still() const;
+  void keep(std::uint32_t worker, Instant now);
+  // Returns whether it is to be kept no longer.
+  bool conclude(Kept& kept, Instant now);
+  bool park_others();
+  void shed_memory();
+  void tell();
+
+  Domain& domain_;
+  Worker& context_;
+  Host& host_;
+  Messenger& messenger_;
+  Checkpoints& checkpoints_;
+  const Instant parks_at_;
+  std::vector<bool> has_stopped_;  // by worker
+  std::vector<Kept> kept_;
+  launch::Remnant remnant_;
+  std::optional<launch::Remnant> told_;
+};
+
+}  // namespace troth::runtime

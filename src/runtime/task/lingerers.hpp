@@ -1,0 +1,40 @@
+// The tasks that earlier attempts left running, as a later one sees them. job/lingering.hpp is their own
+// side.
+//
+// Every domain has their names, and sends a task of such a name to the domain on its lingerer's machine.
+// There it lies in no queue until the lingerer is over, and to a checkpoint it has not run. It then starts as
+// any other. If it has the very arguments and inputs that the lingerer read, it returns that one's value.
+//
+// Meanwhile the lingerer's worker runs only what no other may. So the machine has no more tasks running than
+// workers, and the job is never quiet: it neither ends, offers groups, nor is judged to be short of memory.
+#pragma once
+
+#include "runtime/domain/domain.hpp"
+
+namespace troth::runtime {
+
+class Worker;
+
+// Of all that a plain task can learn from these. It cannot read a future, or tell one from another.
+using Fingerprint = std::array<std::uint64_t, 2>;
+[[nodiscard]] Fingerprint fingerprint_of(const TaskSpec& spec, Parcel& arguments,
+                                         std::span<Parcel* const> inputs);
+
+// Throws std::exception if the disk fails. Requires: the value has no handle.
+void write_lingered(const Domain& domain, std::uint64_t name, const Fingerprint& of_task, Parcel& value);
+
+// These three are for the housekeeper. The first comes before the domain has any task.
+void seat_lingerers(ThreadContext& context);
+void hear_of_lingerers(Worker& context, const launch::LingererNews& news);
+void free_seats(ThreadContext& context);
+
+// For a simulator's checks.
+[[nodiscard]] bool awaits_lingerer(const Domain& domain, const Task& task);
+// Any thread may call it. As `taken` in launch/lingering.hpp.
+[[nodiscard]] std::vector<std::pair<std::uint64_t, Epoch>> taken_values(const Domain& domain);
+
+// If the task has a lingerer, it is to go to that one's domain, stay there, and be looked at soon. Requires:
+// no domain has admitted it.
+void steer_to_lingerer(const Domain& domain, Task& task);
+
+}  // namespace troth::runtime
