@@ -36,14 +36,6 @@ constexpr std::uint64_t least_bulk_bytes = 128 << 10;
 // The kernel often wakes a thread on the waker's core. Behind a spinner it would wait out a whole time slice.
 constexpr microseconds yield_interval{30};
 
-// How often busy workers look at a quiet network. Far peers do not notice a small part of a trip.
-Duration quiet_interval(const Domain& domain) {
-  constexpr int looks_in_a_trip = 16;
-  if (!domain.uplink.slow.load(relaxed)) return pump_interval;
-  const Duration round_trip(domain.peer_loads.round_trip_nanoseconds.load(relaxed));
-  return std::clamp<Duration>(round_trip / looks_in_a_trip, pump_interval, longest_run);
-}
-
 }  // namespace
 
 // Whether a worker is idle, and none of the first node is looking for work and so watching the network.
@@ -157,7 +149,7 @@ void WorkerPool::use_network(Own& own, Instant time, bool idle) {
     return;
   }
   // Busy workers take turns to look at a quiet network, and all help with a busy one.
-  if (!idle && !own.network_is_busy && unwatched < quiet_interval(domain_)) return own.poller->flush();
+  if (!idle && !own.network_is_busy && unwatched < pump_interval) return own.poller->flush();
   if (unwatched > pump_interval / 4) pumped_at.store(time, std::memory_order_relaxed);
   own.network_is_busy = idle ? own.poller->drive() : drive_bulk(own, time);
   keep_house(time);
