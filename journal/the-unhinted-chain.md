@@ -60,6 +60,21 @@ Its queues are still a third of the real ones, and it charges a spawn nothing.
 These are of [the form with switches](../experiments/unhinted-chain.patch). Its links were patient on any victim, and in the real runs a machine that rested stole nothing.
 It sent a chain that left a resting machine to one drawn afresh each round, which tripled `clustering`'s bytes. Dealing it anew, once, takes that to 9.7 s with the bytes of before.
 
+## On 32 × 8
+
+A third set, which was quiet, with 131,072 unknowns. The builds took turns. The new one differed from the kept rules only in its test of a burst.
+
+| | c341a142 | With both rules | With 16 direct readers and joining too |
+|---|---|---|---|
+| Without hints, s | 20.4 | 19.1, 17.9 | 17.3 |
+| GB; million packets | 29.9; 2.1 | 29.9; 2.2 | 27.8; 1.9 |
+| With hints, s | 8.3 | 8.1 | |
+| Ratio | 2.5 | **2.3** | 2.1 |
+
+**The target of 1.5 is missed, and on quiet machines the rules gain only a tenth.** Workers still wait for values for 75% of their time. `virtual` gives 9.6 s and 26 GB, so it is still twice too quick here.
+The job moves 2.4 times the hinted one's bytes, where the study's patch moved 19 GB on a noisy set. That is the likeliest next cause, but this run was not traced.
+Dealing is not what adds them: with no kernel dealt, `virtual` moves 25.4 GB, and 23.9 with joining and twice the grain too, in the same time.
+
 ## What did not help, and wrong guesses
 
 | Trial | Real H-LU, against 9.4 to 10.3 | `contended`, 65,536 unknowns on 32 × 8 |
