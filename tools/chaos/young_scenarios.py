@@ -167,14 +167,14 @@ def play_heir_lost_for_good(stage: Stage) -> None:
 @slow_repair
 def play_loss_in_copy(stage: Stage) -> None:
     """A cut waits for one machine's copy. It is restored if another machine is lost, and passed over if that one is."""
-    run = Hoard(stage, rounds=160)
+    run = Hoard(stage, rounds=240)
     slow = run.bystander()
-    slow.throttle(2)
+    slow.throttle(8)
     stage.cluster.disturbed.add(slow)
 
     def awaited_cut() -> tuple[int, ...] | None:
         held = [machine.parts(run.name) for machine in run.live]
-        cut = max(part[:2] for parts in held for part in parts)
+        cut = max(part[:2] for parts in held for part in parts) if all(held) else ()
         copies = Counter(part for parts in held for part in parts if part[:2] == cut)
         lone = [part for part, count in copies.items() if count == 1]
         is_awaited = len(copies) == len(run.live) and len(lone) == 1 and lone[0] in slow.parts(run.name)
@@ -184,7 +184,7 @@ def play_loss_in_copy(stage: Stage) -> None:
         before.update(run.look())
         cut = awaited_cut()
         if cut:
-            stage.reaches(run.name, "tasks", before["tasks"] + 2 * len(run.live))
+            stage.reaches(run.name, "tasks", before["tasks"] + 4 * len(run.live))
         return cut is not None and cut == awaited_cut()
 
     before: Json = {}
