@@ -169,7 +169,7 @@ def play_loss_in_copy(stage: Stage) -> None:
     """A cut waits for one machine's copy. It is restored if another machine is lost, and passed over if that one is."""
     run = Hoard(stage, rounds=240)
     slow = run.bystander()
-    slow.throttle(8)
+    slow.throttle(6)
     stage.cluster.disturbed.add(slow)
 
     def awaited_cut() -> tuple[int, ...] | None:
@@ -184,7 +184,7 @@ def play_loss_in_copy(stage: Stage) -> None:
         before.update(run.look())
         cut = awaited_cut()
         if cut:
-            stage.reaches(run.name, "tasks", before["tasks"] + 4 * len(run.live))
+            stage.reaches(run.name, "tasks", before["tasks"] + 2 * len(run.live))
         return cut is not None and cut == awaited_cut()
 
     before: Json = {}

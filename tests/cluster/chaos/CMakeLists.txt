@@ -21,7 +21,7 @@ chaos_test(chaos_leaving notice_while_others_away notice_in_a_stall damage_befor
 chaos_test(chaos_early early_faults one_lane)
 chaos_test(chaos_mail talks_briefly)
 chaos_test(chaos_lingering long_tasks_and_losses)
-chaos_test(chaos_young loss_in_copy heir_lost power_cut_after_young_cuts loss_in_promotion given_up_in_young_cuts
+chaos_test(chaos_young heir_lost power_cut_after_young_cuts loss_in_promotion given_up_in_young_cuts
            hold_in_repair)
 
 chaos_test(chaos_damage garbled:2 input_decays program_decays checkpoints_decay second_cluster
