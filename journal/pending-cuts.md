@@ -44,6 +44,6 @@ That takes about 1 s on the slowest, since a job that follows the quiet machines
 | No cut counts before every machine's audit | `pending-cut-unaudited` |
 | A cut is recorded only with its copies | `pending-cut-committed` |
 | A whole one is not passed over | `pending-cut-ignored` |
-| Once faults stop, the job ends | `bad-pending-cut-kept` |
 
-The real keeper meets `loss_in_copy`, in `tools/chaos/young_scenarios.py`.
+One pending cut in five cannot be restored there, and the job must end all the same. The real keeper meets `loss_in_copy`, in `tools/chaos/young_scenarios.py`.
+That is left to campaigns, since on a slow host no cut grows large enough to wait for the thin link.

@@ -7,7 +7,6 @@
 #include <regex>
 #include <sstream>
 
-#include "base/plant.hpp"
 #include "keeper/coordinator/attempts/job.hpp"
 #include "launch/resuming.hpp"
 
@@ -202,7 +201,7 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
       break;
     case Step::restart_from_commit:
       drop_young_cut(record_);
-      if (!planted<"bad-pending-cut-kept">) current_->drop_pending();
+      current_->drop_pending();
       break;
     case Step::restart_from_root:
       drop_checkpoint(record_);
