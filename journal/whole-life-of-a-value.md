@@ -64,6 +64,27 @@ A profile of the broadcast to 188 nodes on 4 cores showed over half of the cores
 The sampler now starts with a stride that grows with the domains, and a lingering proxy wakes its domain only when it is due.
 On a quiet host of 32 cores, the broadcast to 1,500 nodes then took 72, 72 and 78 ms, in turn with 103, 70 and 72 for ddf6ddce, which had no sampler. The plain one took 21. So the aim of twice is still **missed**, at 3.4 times.
 
+## The bound by construction
+
+On real `tidewell` a home still sent 18 copies and served 161 operations. Reading the code gave four ways past the count:
+
+| Escape | Now |
+|---|---|
+| A child of the home was never turned away, and its copy left the cache like any other. Only its second copy stayed, and only if a table of hashes remembered the first. That allowed 24. | A copy that comes by the tree is anchored from the first |
+| A tiny copy was not remembered at all | The same |
+| A reader that found a relay's window taken by another value went to that relay's parent. With 1,500 values awaited at once, the simulator's home sent over 16. | It tries each sibling of the relay first. Relays have copies to spare, and homes have none. |
+| A subscriber's copy came on top | It has a place of its own |
+
+Urgent readers and fetching ahead use the same attach, so they add nothing. A restore begins a new attempt, with new counts.
+
+Anchoring alone would keep every dead broadcast until half of the budget was used. So the notice that was turned down above is now sent, but only to anchored domains.
+Each says that it is one in the release that it sends up the tree anyway, which always precedes the freeing. So a value with few readers pays nothing, and a hot one leaves the caches sooner than before.
+
+Children now use up direct places like anyone else, which had raised the relayed copies eightfold. The row with 4 children and 12 others had shown the cure, and clusters of up to 64 now have that tree.
+Up to 17 domains still have no relays, since 16 readers of one round would pay two more trips. Their bound is two copies for each domain.
+
+**Operations cannot have such a bound,** for the reason under Releases. An anchored domain is turned away once and not again, and its releases go by the tree from the first.
+
 ## Still open
 
 A relay with no room sends its children to its parent, and an evicted copy is sent again. So under a tight budget there is no bound.

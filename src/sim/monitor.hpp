@@ -20,14 +20,11 @@ class Monitor {
   // Call after each step of the machine. One with thousands of cells is looked at less often.
   void check(const Machine& machine);
   // Call for each copy that a domain sends, if memory is ample.
-  void check_copy(const runtime::Address& address, std::uint32_t sender) {
-    expect(++watches_[sender].copies_sent[address] <= most_copies_sent,
-           "a domain sent too many copies of a value");
+  void check_copy(const runtime::Address& address, std::uint32_t sender, std::uint32_t most) {
+    expect(++watches_[sender].copies_sent[address] <= most, "a domain sent too many copies of a value");
   }
 
  private:
-  static constexpr std::uint32_t most_copies_sent = 40;  // see docs/architecture.md
-
   using Address = runtime::Address;
   using Cell = runtime::Cell;
 

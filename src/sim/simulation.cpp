@@ -245,7 +245,8 @@ class AttemptRun {
       ++job_.probes[Probe::relayed_values];
     }
     const bool has_room = settings_.memory_bytes >= Settings().memory_bytes && settings_.faults.squeezes == 0;
-    if (seen.is_copy() && settings_.monitored && has_room) monitor_.check_copy(*seen.about, from);
+    if (seen.is_copy() && settings_.monitored && has_room)
+      monitor_.check_copy(*seen.about, from, runtime::ValueTree(attempt_.topology, from).most_copies());
     if (!job_.program.watch) return {};
     if (seen.topic == Topic::release) return watch_releases(seen, runtime::ByteReader(head));
     const bool lists = seen.topic == Topic::locate || seen.topic == Topic::located;

@@ -78,20 +78,18 @@ task<Word> read_in_rounds(Arguments /*unused*/) {
   co_return total;
 }
 
-template <int MostCopies = 16>
 void expect_the_manuals_bounds() {
-  expect(most(load.copies_sent) <= MostCopies,
-         fmt::format("a domain sent {} copies", most(load.copies_sent)));
+  expect(most(load.copies_sent) <= 16, fmt::format("a domain sent {} copies", most(load.copies_sent)));
   expect(most(load.operations) <= 128, fmt::format("a domain served {} operations", most(load.operations)));
 }
 
 TEST(HotValue, ThatHoldsAFutureIsSentOnceHoweverOftenItsReadersReturn) {
   check({.domains = 24, .shape = {1, 2}},
         watching(program_of<read_in_rounds<64 << 10, 20, 400'000>>(20 * 24, 2000)),
-        expect_the_manuals_bounds<>);
+        expect_the_manuals_bounds);
   // A tiny one's first readers do not know that it is hot, and keep nothing.
   check({.domains = 24, .shape = {1, 2}}, watching(program_of<read_in_rounds<8, 40, 30'000>>(40 * 24, 4000)),
-        expect_the_manuals_bounds<24>);
+        expect_the_manuals_bounds);
 }
 
 Word megabytes_after(int ms) {
@@ -158,6 +156,78 @@ TEST(HotValue, EntersAMachineOnceByTheTreeThoughItsNodesShareNoMemory) {
           expect(entries <= 11 + 8, "a value entered a machine several times");
           expect_the_manuals_bounds();
         });
+}
+
+// Between its looks at the hot value, each machine reads another that is larger than its cache.
+task<Word> read_between_floods(Arguments /*unused*/) {
+  // Its home's children come too late for the direct places.
+  const future<Block> hot = spawn<filled>(pinned_to(15), std::size_t{4096}, Word{1});
+  load.address = detail::Access::cell(hot)->address;
+  Word total = 0;
+  for (Word round = 0; round < 3; ++round) {
+    std::vector<future<Word>> words;
+    for (Word machine = 0; machine < 20; ++machine) {
+      const future<Block> flood = spawn<filled>(pinned_to(machine + 1), std::size_t{17} << 20, Word{0});
+      const future<Word> word = round % 2 == 0 ? spawn<word_of>(pinned_to(machine), hot)
+                                               : spawn<word_of>(pinned_to(machine), flood);
+      words.push_back(spawn<same>(pinned_to(machine), word, 5'000'000));  // longer than a proxy lingers
+    }
+    total += co_await spawn<add_up>(words);
+  }
+  co_return total;
+}
+
+TEST(HotValue, OutlastsWhatPassesThroughItsReadersCaches) {
+  check({.domains = 20}, watching(program_of<read_between_floods>(2 * 20, 400)), expect_the_manuals_bounds);
+}
+
+Word make_late(Word /*gate*/) { return 1; }
+
+// So many that some meet in a relay's table of windows.
+future<Word> await_many(const Arguments& /*unused*/) {
+  const future<Word> gate = spawn<same>(pinned_to(1), Word{0}, 2'000'000);
+  std::vector<future<Word>> values(1500);
+  for (future<Word>& value : values) value = spawn<make_late>(pinned_to(1), gate);
+  std::vector<future<Word>> words;
+  for (Word machine = 0; machine < 24; ++machine) words.push_back(spawn<add_up>(pinned_to(machine), values));
+  return spawn<add_up>(words);
+}
+
+// The monitor counts the copies.
+TEST(HotValue, CostsItsHomeNoMoreWhenARelaysWindowIsTaken) {
+  EXPECT_GT(run_seeds(1, {.domains = 24}, program_of<await_many>(24 * 1500, 1527))[Probe::relayed_values],
+            0U);
+}
+
+constexpr Word broadcasts = 40;
+constexpr std::size_t broadcast_bytes = 1 << 20;
+
+task<Word> broadcast_in_turn(Arguments /*unused*/) {
+  Word total = 0;
+  for (Word turn = 0; turn < broadcasts; ++turn) {
+    std::vector<future<Word>> words;
+    future<Block> block = spawn<filled>(pinned_to(1), broadcast_bytes, Word{1});
+    for (Word machine = 0; machine < 24; ++machine)
+      words.push_back(spawn<word_of>(pinned_to(machine), block));
+    block = {};
+    total += co_await spawn<same>(spawn<add_up>(words), 400'000);
+  }
+  co_return total;
+}
+
+TEST(HotValue, LeavesTheTreeWhenItIsFreed) {
+  Program program = program_of<broadcast_in_turn>(broadcasts * 24, broadcasts * 27 + 1);
+  static std::map<rma::Peer, int> told;
+  program.watch = [](const Sighting& seen) {
+    if (seen.topic == Topic::freed) ++told[seen.to];
+    return 0ns;
+  };
+  check({.domains = 24}, program, [] {
+    int notices = 0;
+    for (const auto& [domain, count] : told) notices += count;
+    // All but the direct readers, and but for the last few values.
+    expect(notices >= 12 * (int{broadcasts} - 4), fmt::format("only {} copies were dropped", notices));
+  });
 }
 
 constexpr Word table_count = 48;

@@ -5,6 +5,7 @@
 // posted or a reference is dropped.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <boost/intrusive/list.hpp>
 #include <mutex>
 
@@ -19,6 +20,9 @@ namespace troth::runtime {
 inline constexpr std::uint32_t tiny_value_bytes = 256;
 
 struct Export;
+
+// The children in a value's tree that are to be told when its promise is freed.
+using Anchors = boost::container::static_vector<std::uint16_t, 2 * Overlay::radix>;
 
 // The rest of a Link, which a tiny value with one reader never needs. The link's lock guards it, and the
 // lists' lock guards its hook.
@@ -39,7 +43,8 @@ struct LinkDetails
   std::uint32_t copy_bytes = 0;   // what the budget counts as evictable
   std::uint8_t stay = 0;          // the number of its next, in promise/copy_cache.cpp
   bool came_again = false;        // its copy had been dropped from the cache
-  bool listed = false;            // it is on one of the lists
+  bool is_anchored = false;  // it or a child has a copy that came by the tree; see promise/value_tree.hpp
+  bool listed = false;       // it is on one of the lists
   // When the value's head last came: how much of its buffers was here already, and the largest named one that
   // was not. These three are read without the lock.
   std::atomic<std::uint32_t> known_bytes{0};
@@ -47,6 +52,7 @@ struct LinkDetails
   std::atomic<std::uint64_t> lacked_name{0};  // a hash
   Spread spread;                              // once it has gone to a second place
   Service service;                            // beyond the first copy or the set
+  Anchors* anchors = nullptr;
   // See promise/husks.hpp. The sum of the seeds passes up to the home.
   Export* husk = nullptr;
   std::uint64_t borrowed = 0;

@@ -1,4 +1,4 @@
-// The fixed tree by which a hot value leaves its home, and by which waves reach every domain.
+// How far handles have spread, and the fixed tree by which waves reach every domain.
 #pragma once
 
 #include <algorithm>
@@ -54,9 +54,6 @@ class Overlay {
     return ((rank - 1) / radix + root) % domains_;
   }
 
-  // How many readers a home serves itself before it sends the rest to the tree. With its children in the
-  // tree, it then sends at most twice the radix.
-  [[nodiscard]] std::uint32_t direct_readers() const { return has_relays() ? radix : UINT32_MAX; }
   [[nodiscard]] bool has_relays() const { return domains_ > 2 * radix + 1; }
 
   // In a large cluster, even turning every reader away would swamp the home. So the holders of a handle that
@@ -67,26 +64,5 @@ class Overlay {
   std::uint32_t domains_;
   DomainIndex self_;
 };
-
-// The parent of `self` in the tree of a home's values. Nodes that share a machine and no memory have a tree
-// of their own, so a value enters each machine once. Requires: `self` is not the home.
-inline DomainIndex relay_for(const Topology& topology, DomainIndex self, DomainIndex home) {
-  const std::uint32_t machines = topology.machines();
-  // The node by which a value enters has children in both trees.
-  const std::uint32_t radix =
-      machines == 1 || machines == topology.domains() ? Overlay::radix : Overlay::radix / 2;
-  const auto parent = [radix](std::uint32_t count, std::uint32_t child, std::uint32_t root) {
-    return (((child + count - root) % count - 1) / radix + root) % count;
-  };
-  const std::uint32_t home_machine = topology.machine_of(home);
-  const auto entry_of = [&](std::uint32_t machine) {
-    const auto [first, count] = topology.domains_of(machine);
-    return machine == home_machine ? home : first + home % count;
-  };
-  const std::uint32_t own = topology.machine_of(self);
-  if (self == entry_of(own)) return entry_of(parent(machines, own, home_machine));
-  const auto [first, count] = topology.domains_of(own);
-  return first + parent(count, self - first, entry_of(own) - first);
-}
 
 }  // namespace troth::runtime

@@ -21,10 +21,11 @@ enum class Topic : std::uint8_t {
   set,
   subscribed_value,
   value,            // ends an attach, like the next two
-  redirect,         // the home has served enough readers, or the relay has no room
+  redirect,         // the home has served enough readers, or the relay's window is taken
   recheck,          // the value came from the reader's own domain
   release,          // lists windows whose weights may have reached zero
   relayed_release,  // weight on its way up the tree
+  freed,            // goes down the tree, to those that are anchored
   wanted,           // a home that may be dormant has a reader
   hastened,         // a reader that has attached is now more urgent
   relay_opened,

@@ -37,6 +37,8 @@ bool has_husk(const Cell& cell) {
   return details != nullptr && details->husk != nullptr;
 }
 
+bool stays_long(const LinkDetails& details) { return details.came_again || details.is_anchored; }
+
 // A copy that holds handles would keep their promises alive.
 bool is_cacheable(const Cell& cell) { return cell.is_set() && cell.value->handle_count == 0; }
 
@@ -67,7 +69,7 @@ void CopyCache::unlist(Link& link) {
   if (link.state == Link::State::lingering) links_.lingering_count.fetch_sub(1);
   if (link.state == Link::State::cached) {
     links_.cached_bytes.fetch_sub(cache_charge(link));
-    if (details->came_again) links_.cached_again_bytes.fetch_sub(cache_charge(link));
+    if (stays_long(*details)) links_.cached_again_bytes.fetch_sub(cache_charge(link));
   }
   const std::lock_guard hold(links_.lists_lock);
   details->unlink();
@@ -128,7 +130,14 @@ bool CopyCache::linger(Link& link) {
   return true;
 }
 
+void CopyCache::discard(LockedLink link) {
+  unlist(*link);
+  forget(std::move(link), false);
+}
+
 void CopyCache::forget(LockedLink link, bool had_copy) {
+  // A thread that lists it as tiny is the only one that may free it.
+  if (link->is_kept) return keep_tiny(std::move(link));
   const LinkDetails* const details = link->details.load(relaxed);
   const std::uint32_t stay = details != nullptr ? details->stay : 0;
   if (had_copy || stay != 0) links_.cache_size.remember(hash_of(link.cell().address), stay, had_copy);
@@ -138,18 +147,19 @@ void CopyCache::forget(LockedLink link, bool had_copy) {
 void CopyCache::keep(LockedLink link) {
   Directory directory(context_);
   Cell& cell = link.cell();
-  const bool is_husked = has_husk(cell);
-  if (!is_husked && !is_cacheable(cell)) return forget(std::move(link), false);
-  // A thread that lists it as tiny is the only one that may free it.
-  if (link->is_kept || (!is_husked && !link->is_hot && bytes_of(*link) <= tiny_value_bytes))
-    return keep_tiny(std::move(link));
+  const LinkDetails* const details = link->details.load(relaxed);
+  if (!has_husk(cell) && (details == nullptr || !details->is_anchored)) {
+    if (!is_cacheable(cell)) return forget(std::move(link), false);
+    if (link->is_kept || (!link->is_hot && bytes_of(*link) <= tiny_value_bytes))
+      return keep_tiny(std::move(link));
+  }
   if (!directory.make_findable(*link)) return forget(std::move(link), false);
   link->state = Link::State::cached;
-  const bool came_again = directory.details(*link).came_again;
+  const bool is_lasting = stays_long(directory.details(*link));
   links_.cached_bytes.fetch_add(cache_charge(*link));
-  if (came_again) links_.cached_again_bytes.fetch_add(cache_charge(*link));
-  list(*link, came_again ? links_.cached_again : links_.cached, false);
-  Parcel* const copy = is_husked ? take_copy(cell) : nullptr;
+  if (is_lasting) links_.cached_again_bytes.fetch_add(cache_charge(*link));
+  list(*link, is_lasting ? links_.cached_again : links_.cached, false);
+  Parcel* const copy = is_cacheable(cell) ? nullptr : take_copy(cell);
   link.unlock();
   if (copy != nullptr) context_.release(*copy);
 }

@@ -36,6 +36,8 @@ class CopyCache {
   bool linger(Link& link);
   // For a proxy that has released. It frees the proxy, unless its copy is worth keeping.
   void keep(LockedLink link);
+  // For a cached proxy whose promise has been freed.
+  void discard(LockedLink link);
   // For a proxy that has a reference again.
   void revive(Link& link);
   void count_copy(LinkDetails& details, std::uint32_t bytes);

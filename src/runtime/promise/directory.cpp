@@ -20,6 +20,10 @@ constexpr std::uint8_t no_guess_bit = 0x20;  // see Domain::must_not_guess
 // Tiny copies cannot be evicted, so a coroutine is not sent too many that it has yet to ask for.
 constexpr std::size_t most_subscribed_handles = 4096;
 
+// The subject of a relayed release.
+constexpr std::uint64_t child_bit = 1;  // its parent has counted it
+constexpr std::uint64_t anchored_bit = 2;
+
 // A parcel's handles come in a table before its head, so that their cells can be sought all at once.
 constexpr std::size_t table_row_bytes = sizeof(WireHandle) + sizeof(std::uint8_t);
 
@@ -362,12 +366,38 @@ void Directory::on_relayed_release(Message& message) {
   Cell& cell = link.cell();
   // Weight that came up the tree goes on up it.
   if (cell.away) widen(*link);
-  details(*link).borrowed += message.in.get<std::uint64_t>();
+  LinkDetails& kept = details(*link);
+  kept.borrowed += message.in.get<std::uint64_t>();
+  if ((message.subject & anchored_bit) != 0) {
+    kept.is_anchored = true;
+    if (kept.anchors == nullptr)
+      kept.anchors = new (context_.allocate_holding(sizeof(Anchors), {&link->lock})) Anchors;
+    if (std::ranges::count(*kept.anchors, message.from) == 0)
+      kept.anchors->push_back(static_cast<std::uint16_t>(message.from));
+  }
   add_weight(*link, message.words[3]);
-  if (message.subject != 0) add_children(*link, -1);
+  if ((message.subject & child_bit) != 0) add_children(*link, -1);
   count(*link, {.operations = 1});
   link.unlock();
   context_.release(cell);
+}
+
+// Every anchored proxy has said so with its weight, so before the home could free the promise.
+void Directory::tell_freed(const Address& address, const Anchors& anchors) {
+  const auto [first, second] = std::bit_cast<std::array<std::uint64_t, 2>>(address);
+  for (const Peer child : anchors) {
+    rma::Chain chain;
+    chain.notify({tag_of(Topic::freed), {first, second}});
+    context_.outlet().post(child, chain, Releases(context_).delivery());
+  }
+}
+
+void Directory::on_freed(const Message& message) {
+  LockedLink link = find(message.address());
+  if (!link || link->state != Link::State::cached) return;
+  const Anchors anchors = details(*link).anchors != nullptr ? *details(*link).anchors : Anchors();
+  CopyCache(context_).discard(std::move(link));
+  tell_freed(message.address(), anchors);
 }
 
 void Directory::on_dropped(Cell& cell) {
@@ -394,7 +424,8 @@ void Directory::retire(LockedLink link) {
   require(borrowed == 0 || release.weight != 0, "a proxy with no weight has borrowed");
   const bool is_frequent = (link->is_hot && link->has_released) ||
                            (details != nullptr && details->stay >= CopyCache::first_hot_stay);
-  const bool by_tree = was_child || (overlay().has_relays() && (link->wide || is_frequent));
+  const bool is_anchored = details != nullptr && details->is_anchored;
+  const bool by_tree = was_child || is_anchored || (overlay().has_relays() && (link->wide || is_frequent));
   const bool owes = release.weight != 0 || was_child;
   link->is_child = false;
   link->has_released = link->has_released || owes;
@@ -404,12 +435,13 @@ void Directory::retire(LockedLink link) {
   // A relay adds its children's weight to its own, so the home hears from few.
   const Peer to = by_tree ? relay_to(release.home.domain) : release.home.domain;
   Releases releases(context_);
-  if (to == release.home.domain && borrowed == 0)
+  if (to == release.home.domain && borrowed == 0 && !is_anchored)
     return can_wait ? releases.owe(release) : releases.post({&release, 1});
   rma::Chain chain;
-  chain.deliver({tag_of(Topic::relayed_release, was_child ? 1 : 0),
-                 {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}},
-                std::array{Bytes(std::as_bytes(std::span(&borrowed, 1)))});
+  chain.deliver(
+      {tag_of(Topic::relayed_release, (was_child ? child_bit : 0) | (is_anchored ? anchored_bit : 0)),
+       {first, second, std::bit_cast<std::uint64_t>(release.home), release.weight}},
+      std::array{Bytes(std::as_bytes(std::span(&borrowed, 1)))});
   context_.outlet().post(to, chain, releases.delivery());
 }
 
@@ -417,7 +449,7 @@ void Directory::destroy(LockedLink link) { context_.recycle(unlink(std::move(lin
 
 std::uint32_t Directory::served_attaches(Window window) const {
   const auto direct = static_cast<std::uint32_t>(window[Field::attaches].load());
-  return std::min(direct, overlay().direct_readers()) +
+  return std::min(direct, tree_of(domain_.index).direct_readers()) +
          static_cast<std::uint32_t>(window[Field::tree_attaches].load());
 }
 
@@ -432,7 +464,10 @@ void Directory::close_window(Cell& cell) {
   service.add({direct + by_tree + copies + count_in(Field::releases), copies});
   links_.burden.home.include(service);
   const LinkDetails* const details = cell.link.details.load(relaxed);
-  if (details != nullptr) ColdWindow(context_, cell.link).discard();
+  if (details != nullptr) {
+    ColdWindow(context_, cell.link).discard();
+    if (details->anchors != nullptr) tell_freed(cell.address, *details->anchors);
+  }
   if (cell.value != nullptr)
     Publisher(context_).withdraw(window, *cell.value, details != nullptr ? details->borrowed : 0);
   domain_.windows.vacate(context_, cell.locator);
@@ -457,6 +492,7 @@ void Directory::free_details(Link& link) {
   if (details == nullptr) return;
   CopyCache(context_).count_copy(*details, 0);
   if (details->husk != nullptr) details->husk->destroy(context_);
+  if (details->anchors != nullptr) context_.deallocate(details->anchors, sizeof(Anchors));
   link.details.store(nullptr, relaxed);
   details->~LinkDetails();
   context_.deallocate(details, sizeof(LinkDetails));

@@ -13,6 +13,7 @@
 #include "base/plant.hpp"
 #include "runtime/domain/names.hpp"
 #include "runtime/promise/image.hpp"
+#include "runtime/promise/value_tree.hpp"
 
 namespace troth::runtime {
 
@@ -40,9 +41,8 @@ class Directory {
 
   [[nodiscard]] Overlay overlay() const { return {domain_.attempt.topology.domains(), domain_.index}; }
 
-  [[nodiscard]] Peer relay_to(Peer home) const {
-    return relay_for(domain_.attempt.topology, domain_.index, home);
-  }
+  [[nodiscard]] ValueTree tree_of(Peer home) const { return {domain_.attempt.topology, home}; }
+  [[nodiscard]] Peer relay_to(Peer home) const { return tree_of(home).parent(domain_.index); }
 
   [[nodiscard]] ThreadContext& context() const { return context_; }
   // The next parcel is the arguments of this task, whose handles may be subscribed.
@@ -100,6 +100,7 @@ class Directory {
   void on_wanted(const Message& message);
   void on_release(Message& message);
   void on_relayed_release(Message& message);
+  void on_freed(const Message& message);
 
   // For a proxy with no references that is on no list. retire() passes on its weight and may keep its copy.
   void retire(LockedLink link);
@@ -122,6 +123,7 @@ class Directory {
   Cell& unlink(LockedLink link);
   void free_details(Link& link);
   void close_window(Cell& cell);
+  void tell_freed(const Address& address, const Anchors& anchors);
 
   ThreadContext& context_;
   Domain& domain_;

@@ -53,11 +53,14 @@ void end_attach(Dataflow& flow, Cell& proxy, Parcel& value, const Attach& attach
 
 void on_redirect(Dataflow& flow, const Message& message) {
   Cell& proxy = attached_proxy(flow.domain(), message);
-  const Peer home = proxy.locator.domain;
   Directory directory(flow);
   directory.widen(*directory.lock(proxy));
+  if (message.from == proxy.locator.domain) return attach_again(flow, proxy, nobody);
+  // A relay with no room has fetched the value in vain, and so might its siblings.
+  const ValueTree tree = directory.tree_of(proxy.locator.domain);
+  const bool goes_up = message.topic == Topic::value || planted<"no-detour">;
   attach_again(flow, proxy,
-               message.from == home ? nobody : relay_for(flow.domain().attempt.topology, message.from, home));
+               goes_up ? tree.parent(message.from) : tree.detour(flow.domain().index, message.from));
 }
 
 // Returns false, having done nothing, if the proxy has no copy.
@@ -136,6 +139,7 @@ void Exchange::on_value(Dataflow& flow, Message& message) {
 
   LockedLink link = directory.lock(proxy);
   if (link->by_tree || (ordinal & count_bits) >= Overlay::radix) link->is_hot = true;
+  if (link->by_tree && !planted<"not-anchored">) directory.details(*link).is_anchored = true;
   const Attach attach = Attach::of(directory, *link);
   link->offered = true;
   directory.count_copy(*link);
@@ -212,6 +216,8 @@ void Exchange::on_message(Dataflow& flow, Message& message) {
       return Directory(flow).on_release(message);
     case Topic::relayed_release:
       return Directory(flow).on_relayed_release(message);
+    case Topic::freed:
+      return Directory(flow).on_freed(message);
     case Topic::wanted:
       return Directory(flow).on_wanted(message);
     case Topic::hastened:
