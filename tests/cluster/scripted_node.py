@@ -32,6 +32,18 @@ def blob_of(data: bytes) -> dict[str, Any]:
     return {"hash": f"{halves.high:016x}{halves.low:016x}", "bytes": len(data)}
 
 
+def starve_until(path: str) -> None:
+    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+    rival = os.fork()
+    if rival != 0:
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+        pathlib.Path(path + ".begun").touch()
+    while not os.path.exists(path):
+        pass
+    if rival == 0:
+        os._exit(0)
+
+
 class Domain:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
@@ -140,6 +152,10 @@ class Domain:
         if options.crash and self.index == len(self.machines) - 1:
             self.send("crashed", task="7", promise="the promise 'pivot'", signal=11, backtrace="factor")
             sys.exit(1)
+        if options.starves_until and self.machine == options.cut[1]:
+            starve_until(options.starves_until)
+        while options.starves_until and not os.path.exists(options.starves_until + ".begun"):
+            self.listen(0.1)
         while options.cut and set(options.cut) <= set(self.machines):
             if self.machine == options.cut[0]:
                 self.send("unreachable", domain=self.machines.index(options.cut[1]))
@@ -232,6 +248,7 @@ def main() -> None:
     parser.add_argument("--fail")
     parser.add_argument("--fails-if-another-reads", help="the root fails if another domain finds this in an input")
     parser.add_argument("--crash", action="store_true")
+    parser.add_argument("--starves-until", help="the second machine of --cut gets no core until this file exists")
     parser.add_argument("--cut", nargs=2, help="the first machine cannot reach the second")
     for fault in ("--no-start-on", "--dies-on", "--crashes-on"):
         parser.add_argument(fault, action="append", default=[], metavar="MACHINE")

@@ -53,6 +53,17 @@ class NodeFaultTest(RecoveryCase):
         report = self.wait(self.submit("--cut", "m1", "m2"))
         self.assertEqual((report["attempts"], report["machines"]), (2, 2))
 
+    def test_a_node_that_waits_for_a_core_is_not_taken_for_a_broken_link(self) -> None:
+        self.up(3)
+        fed = self.scratch / "fed"
+        job = self.submit("--cut", "m1", "m2", "--starves-until", fed)
+        log = self.folder("m1") / "keeper.log"
+        eventually("it has been excused often", lambda: log.read_text().count("the nodes of m2 are late") >= 4)
+        self.assertEqual(self.job(job)["attempts"], 1)
+        fed.touch()
+        report = self.wait(job)
+        self.assertEqual((report["attempts"], report["machines"]), (2, 2))
+
     def corrupt_and_restart(self, job: str, *machines: str) -> None:
         node = self.node_pid("m0")
         for machine in machines:

@@ -38,6 +38,13 @@ int ProcessGroups::reap(int leader) {
   return status;
 }
 
+std::vector<int> ProcessGroups::leaders() {
+  const std::lock_guard lock(mutex_);
+  std::vector<int> pids;
+  for (const auto& [leader, tether] : leaders_) pids.push_back(leader);
+  return pids;
+}
+
 void ProcessGroups::give_notice() {
   has_notice_ = true;
   for (const DomainProcess* const domain : domains_) domain->send({{"type", "notice"}});

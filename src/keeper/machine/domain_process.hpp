@@ -24,6 +24,7 @@ class ProcessGroups {
   // Does nothing if the group has been reaped, since its id may belong to another by then.
   void kill(int leader);
   void end_all();
+  [[nodiscard]] std::vector<int> leaders();
   // These two are for the loop's thread. See runtime/guest/notice.hpp.
   void give_notice();
   [[nodiscard]] bool has_notice() const { return has_notice_; }

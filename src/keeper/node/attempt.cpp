@@ -16,7 +16,7 @@
 #include "control/program_version.hpp"
 #include "folder/leftovers.hpp"
 #include "folder/result_file.hpp"
-#include "keeper/membership/probe.hpp"
+#include "keeper/machine/starvation.hpp"
 #include "keeper/rules/packed_layout.hpp"
 #include "launch/backtrace.hpp"
 
@@ -490,33 +490,42 @@ void Attempt::on_started(Domain& domain, const Json& message) {
 }
 
 // A node repeats this every few seconds. Once proves little: the other may be starting, or short of a core.
+// Among many machines some node is often held up for seconds, and its keeper tells that from a broken link.
 void Attempt::on_unreachable(Domain& domain, std::uint32_t other) {
   if (!signal_.started) return;
   const std::string machine = layout_.domains.at(other).machine;
+  const Inquiry& inquiry = inquiries_[machine];
   auto& [first, last] = domain.unanswered[other];
-  if (now() > last + unreachable_repeat_gap) first = now();
-  last = now();
-  if (machine != machine_.self.name && last > first) {
-    accuse(machine, last - first);
-  } else if (last > first + node_patience) {
+  const Instant before = std::exchange(last, now());
+  if (last > before + unreachable_repeat_gap || inquiry.starved_at >= first) first = last;
+  if (inquiry.is_pending) return;
+  const bool is_slow = allowance_for(order_.machines.size()) > 0s && !inquiry.has_failed;
+  if (machine == machine_.self.name && last > first + node_patience) {
     complain({Trouble::stalled, "its nodes do not answer each other"});
+  } else if (machine != machine_.self.name && last > first + (is_slow ? slow_node_patience : 0s)) {
+    complain({Trouble::unreachable, "its nodes cannot reach " + machine, machine});
+  } else {
+    inquire(machine);
   }
 }
 
-// Among many machines, some node is often held up for seconds. Its keeper tells that from a broken link.
-void Attempt::accuse(const std::string& other, Duration silence) {
-  const Verdict verdict{Trouble::unreachable, "its nodes cannot reach " + other, other};
-  const Timeout allowance = allowance_for(order_.machines.size());
-  if (allowance == 0s || silence > slow_node_patience) return complain(verdict);
-  if (std::exchange(probing_, true)) return;
-  const auto position = std::ranges::find(order_.machines, other) - order_.machines.begin();
-  const Member member{
-      .name = other, .address = address_of_(other), .boot = *(order_.boots.begin() + position)};
-  const auto conclude = lifetime_.bind([this, verdict](bool answered) {
-    probing_ = false;
-    if (!answered) complain(verdict);
-  });
-  probe(machine_.tls, member, Json::object(), 2s + allowance, conclude);
+// Silence proves nothing while either end waits for a core. A job that a broken link holds up soon has no
+// thread that does.
+void Attempt::inquire(const std::string& other) {
+  inquiries_[other].is_pending = true;
+  const auto conclude = [this, other](bool has_failed, bool is_starved) {
+    if (is_starved)
+      log_line(fmt::format("the nodes of {} are late, since they or ours wait for cores", other));
+    inquiries_[other] = {false, has_failed, is_starved ? now() : Instant()};
+  };
+  lifetime_.offload(
+      [&machine = machine_, address = address_of_(other),
+       timeout = 2s + allowance_for(order_.machines.size())] {
+        return is_any_starved(machine.groups.leaders()) ||
+               Connection(machine.tls, address, timeout).call("starved", Json::object()).at("starved") ==
+                   true;
+      },
+      std::bind_front(conclude, false), [conclude](const std::string&) { conclude(true, false); });
 }
 
 void Attempt::on_done(const Json& message) {

@@ -78,6 +78,12 @@ class Attempt {
     std::optional<launch::LingererNews> news;                         // that it was last told
     std::map<std::uint32_t, std::pair<Instant, Instant>> unanswered;  // first and last report of each domain
   };
+  // Of the keeper of a machine whose nodes do not answer.
+  struct Inquiry {
+    bool is_pending = false;
+    bool has_failed = false;
+    Instant starved_at;
+  };
   struct Question {
     Json answers = Json::array();
     std::map<std::uint32_t, std::uint32_t> awaited;  // domains, with their first nodes
@@ -117,7 +123,7 @@ class Attempt {
   void on_failed_cut(std::int64_t epoch, const std::string& error);
   void on_restore_failed(const Domain& domain, const Json& message);
   void on_unreachable(Domain& domain, std::uint32_t other);
-  void accuse(const std::string& other, Duration silence);
+  void inquire(const std::string& other);
   void on_groups(const Json& message);
   void on_mail(const Domain& domain, const Json& message);
   void on_done(const Json& message);
@@ -175,11 +181,11 @@ class Attempt {
   std::optional<Salvage> salvage_;
   std::optional<RootExit> root_exit_;  // which then has the only process
   bool copying_ = false;
-  bool probing_ = false;
-  bool has_lent_memory_ = false;  // to lingering tasks
-  unsigned ticks_in_main_ = 0;    // before any domain of the attempt had started
-  unsigned audits_ = 0;           // under way
-  Verdict held_;                  // until they are over
+  std::map<std::string, Inquiry> inquiries_;  // by machine
+  bool has_lent_memory_ = false;              // to lingering tasks
+  unsigned ticks_in_main_ = 0;                // before any domain of the attempt had started
+  unsigned audits_ = 0;                       // under way
+  Verdict held_;                              // until they are over
   bool done_ = false;
   std::uint64_t next_question_ = 1;
   std::map<std::uint64_t, Question> questions_;

@@ -11,6 +11,7 @@
 #include "folder/job_inputs.hpp"
 #include "folder/log_folder.hpp"
 #include "folder/result_file.hpp"
+#include "keeper/machine/starvation.hpp"
 
 namespace troth::keeper {
 
@@ -271,6 +272,7 @@ Started Launcher::start(std::size_t local, const DomainSlot& slot) {
   request.family_home = machine_.groups.home();
   const int pid = spawn(request);
   machine_.groups.add(pid);
+  share_cores(pid, machine_.self.nodes * machine_.self.workers, machine_.self.cores);
   Descriptor exit = watch_exit(pid);
   if (exit.get() < 0) {
     const int cause = errno;

@@ -5,6 +5,7 @@
 #include "folder/log_folder.hpp"
 #include "keeper/groups/bundle_folder.hpp"
 #include "keeper/groups/group_stores.hpp"
+#include "keeper/machine/starvation.hpp"
 #include "keeper/node/attempt_audit.hpp"
 #include "keeper/node/desk_door.hpp"
 #include "keeper/node/trial_start.hpp"
@@ -87,6 +88,9 @@ void add_attempt_requests(RequestTable& table, Machine& machine, Tree& tree, Sup
   table.add("try_start", [&](const Json& request) -> Json {
     const auto address_of = [&](const std::string& name) { return tree.presence_of(name).address; };
     return try_start(machine, request.at("order"), address_of, 1s * request.at("seconds").get<unsigned>());
+  });
+  table.add("starved", [&](const Json&) -> Json {
+    return {{"starved", is_any_starved(machine.groups.leaders())}};
   });
   table.add("audit", std::bind_front(AttemptAudit::serve, std::ref(machine)));
   table.add_last("line", std::bind_front(DeskDoor::serve, std::ref(machine)));
