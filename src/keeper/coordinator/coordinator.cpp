@@ -29,7 +29,8 @@ constexpr std::size_t page_bytes = std::size_t{8} << 20;  // of a list of jobs
 constexpr std::size_t set_aside_letters_in_page = 4096;
 constexpr std::size_t few_jobs = 500;  // with more, a release is too dear to follow each deletion
 constexpr std::size_t most_commits_a_second = 500;  // each writes its job's whole record
-constexpr Duration rest_for_each_job = 30us;
+constexpr Duration rest_for_each_job = 100us;
+constexpr Duration rest_for_each_machine = 20us;
 constexpr Duration notes_patience = 2s;  // since a machine whose disk hangs never answers
 
 Json refusal(const std::string& why) { return {{"refused", why}}; }
@@ -259,10 +260,12 @@ void Coordinator::name_deputies() {
 
 void Coordinator::request_advance() { advancer_.request(std::max(rests_until_ - now(), Duration())); }
 
-// This looks at every running job, so with many of them each look serves many reports.
+// This looks at every running job and its machines, so with many of them each look serves many reports.
 void Coordinator::advance() {
-  const std::shared_ptr<void> resting(
-      nullptr, [this](void*) { rests_until_ = now() + rest_for_each_job * std::ssize(active_); });
+  const std::shared_ptr<void> resting(nullptr, [this](void*) {
+    rests_until_ = now() + rest_for_each_job * std::ssize(active_) +
+                   rest_for_each_machine * std::ssize(roster_.entries());
+  });
   if (deputies_version_ != roster_.version()) name_deputies();
   const Tallies tallies = leadership_.tree.tallies();
   departures_.advance();

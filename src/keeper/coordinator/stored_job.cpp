@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "control/records/sparse.hpp"
 #include "control/variables_file.hpp"
 #include "keeper/coordinator/files/stored_deletions.hpp"
 #include "keeper/coordinator/old_records.hpp"
@@ -25,18 +26,11 @@ std::size_t count_pieces(const std::string& text) {
   return text.size() <= piece_bytes ? 0 : (text.size() + piece_bytes - 1) / piece_bytes;
 }
 
-// An ended job stays in the memory of every holder until it is deleted.
-void leave_out_defaults(Json& fields) {
-  static const Json defaults = JobRecord();
-  for (const auto& [key, value] : defaults.items()) {
-    if (key != "format" && fields.at(key) == value) fields.erase(key);
-  }
-}
-
 std::string text_of(JobRecord record, std::size_t pieces) {
   if (pieces > 0) record.submission = {.id = record.submission.id};
-  Json fields = record;
-  if (has_ended(record.state)) leave_out_defaults(fields);
+  // An ended job stays in the memory of every holder until it is deleted.
+  Json fields = has_ended(record.state) ? sparse(record) : Json(record);
+  fields["format"] = record.format;
   if (pieces > 0) fields["pieces"] = pieces;
   return to_text(fields);
 }

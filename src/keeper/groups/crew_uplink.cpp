@@ -1,5 +1,7 @@
 #include "keeper/groups/crew_uplink.hpp"
 
+#include "control/records/sparse.hpp"
+
 namespace troth::keeper {
 
 CrewUplink::CrewUplink(Machine& machine, Attempt::Addresses address_of)
@@ -44,7 +46,10 @@ bool CrewUplink::hear(const std::shared_ptr<Connection>& caller, const Json& mes
 
 void CrewUplink::send(const HandReport& report, bool is_first, bool is_routine) {
   Json own = report;
-  own.update({{"machine", machine_.self.name}, {"serial", turn_.serial}});
+  own.update({{"share", sparse(report.share)},
+              {"tally", sparse(report.tally)},
+              {"machine", machine_.self.name},
+              {"serial", turn_.serial}});
   if (is_first || is_routine) own[is_first ? "is_first" : "is_routine"] = true;
   pass_up(own);
 }

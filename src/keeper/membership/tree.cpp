@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/records/sparse.hpp"
 #include "keeper/rules/silence_record.hpp"
 
 namespace troth::keeper {
@@ -15,7 +16,7 @@ constexpr unsigned cut_off_patience_ticks = 10;
 constexpr unsigned fresh_ticks = 3;
 constexpr std::chrono::milliseconds relay_batch_time{10};
 constexpr std::chrono::milliseconds waiting_room_period{50};
-constexpr std::size_t jobs_for_each_further_tick = 200;  // between two briefings of the deputies
+constexpr std::size_t jobs_for_each_further_tick = 200;
 constexpr unsigned notable_gap_ticks = 4;
 constexpr unsigned pause_glances = silence_rules.least_pause / silence_rules.glance;
 
@@ -233,7 +234,11 @@ void Tree::send_up() {
     root_->on_tallies();
   } else if (parent_) {
     Json reports = Json::array();
-    for (const std::string& machine : reported) reports.push_back(entries_.at(machine).report);
+    for (const std::string& machine : reported) {
+      const Report& report = entries_.at(machine).report;
+      reports.push_back(sparse(report));
+      for (const auto& [job, share] : report.shares) reports.back()["shares"][job] = sparse(share);
+    }
     Json message{{"reports", reports}, {"gone", gone}, {"tallies", changed_tallies()}, {"urgent", urgent}};
     if (!arrived.empty()) message["arrived"] = arrived;
     if (!late.empty()) message["late"] = late;
@@ -246,7 +251,7 @@ Json Tree::changed_tallies() {
   Json changes = Json::object();
   Tallies before = std::exchange(sent_tallies_, tallies());
   for (const auto& [token, tally] : sent_tallies_) {
-    if (const auto old = before.extract(token); !old || old.mapped() != tally) changes[token] = tally;
+    if (const auto old = before.extract(token); !old || old.mapped() != tally) changes[token] = sparse(tally);
   }
   for (const auto& [token, tally] : before) changes[token] = nullptr;
   return changes;
@@ -530,6 +535,8 @@ void Tree::tell_parent(const Json& aside) {
   if (parent_) parent_->connection->post(encode_frame({{"aside", aside}}));
 }
 
+std::size_t Tree::routine_ticks() const { return 1 + pulse_.attempts / jobs_for_each_further_tick; }
+
 void Tree::tick() {
   for (const LinkPointer& child : std::vector(children_)) {
     const bool is_silent = child->silence.tick(spare_ticks(allowance()));
@@ -544,7 +551,7 @@ void Tree::tick() {
     parent_->loss = Loss::silent;
   const bool cut_off = cut_off_ticks_ > cut_off_patience_ticks + 6 * allowance() / tick_period;
   if (parent_ && (parent_->loss == Loss::silent || cut_off)) leave_parent();
-  send_news(++ticks_ % (1 + pulse_.attempts / jobs_for_each_further_tick) == 0);
+  send_news(++ticks_ % routine_ticks() == 0);
   if (root_ && sent_version_ != version_) send_down();
   send_up();
   send_pulse();

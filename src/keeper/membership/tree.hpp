@@ -36,6 +36,8 @@ class Tree final : public TreeRoot {
   void set_report(const Report& report);
   void set_tallies(Tallies tallies, bool urgent);
   void tick();
+  // Between two tallies that are not urgent, so that the coordinator reads no more for more jobs.
+  [[nodiscard]] std::size_t routine_ticks() const;
 
   // Asides are messages that are no part of the state. One that is lost with its link is not sent again.
   // `child` is the sender, or "" for the parent.

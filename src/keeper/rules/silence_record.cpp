@@ -16,6 +16,7 @@ double rounded_seconds(std::chrono::duration<double> time) { return std::round(t
 void SilenceRecord::watch(Duration time, std::size_t machines) {
   if (machines == 0) return;
   watched_ += time;
+  most_limit_ = rules_.most_limit + spare_ticks(allowance_for(machines)) * tick_period;
   machine_time_ += time * static_cast<double>(machines);
   while (!pauses_.empty() && pauses_.front().at + rules_.memory < watched_) pauses_.pop_front();
   while (!losses_.empty() && losses_.front().at + rules_.memory < watched_) losses_.pop_front();
@@ -60,7 +61,7 @@ std::optional<Duration> SilenceRecord::find_limit() const {
   const Duration lateness = longest_pauses(forgiven + 1).back().length - tick_period;
   const double margin = losses == 0 ? rules_.margin : rules_.margin_after_loss;
   const Duration limit = tick_period + std::chrono::round<Duration>(margin * lateness);
-  if (limit > rules_.most_limit) return std::nullopt;
+  if (limit > most_limit_) return std::nullopt;
   return std::max<Duration>(limit, rules_.least_limit);
 }
 

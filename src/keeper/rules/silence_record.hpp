@@ -25,7 +25,7 @@ struct SilenceRules {
   Millis glance{50};
   Millis least_pause{450};
   Millis least_limit{750};
-  Millis most_limit{1400};  // the link's own patience is little more
+  Millis most_limit{1400};  // the link's own patience is little more, and both grow in a large cluster
   // The limit allows this many times as much lateness as the longest pause had. Until a machine has been
   // lost, haste has gained nothing.
   double margin = 3;
@@ -82,6 +82,7 @@ class SilenceRecord {
 
   SilenceRules rules_;
   Duration watched_{};
+  Duration most_limit_{};
   std::chrono::duration<double> machine_time_{};
   std::deque<Pause> pauses_;
   std::deque<Loss> losses_;

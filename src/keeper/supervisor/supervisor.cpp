@@ -205,7 +205,7 @@ void Supervisor::tick() {
     if (job.share) job.share->tick();
     job.groups->tick();
   }
-  send_tallies(false);
+  if (ticks_ % tree_.routine_ticks() == 0) send_tallies(false);
   // Whatever made the coordinator doubt this machine, a fresh report sets it right.
   const Presence seen = tree_.presence_of(machine_.self.name);
   const bool doubted = tree_.rooted() && (seen.boot != machine_.self.boot || seen.state != "up");

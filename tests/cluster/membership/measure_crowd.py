@@ -1,11 +1,12 @@
-"""What a crowd of running jobs costs the coordinator: measure_crowd.py JOBS
+"""What a crowd of running jobs costs the coordinator: measure_crowd.py JOBS [--every-tick]
 
 Five real keepers hold the catalog. This script plays one more machine for each job, behind 28 relays. Each
-reports its progress at every tick, and has a checkpoint ready a second after the last was committed.
-At the end two of the real keepers fall silent, one after the other.
+reports its progress as often as a keeper would, or at every tick, and has a checkpoint ready a second after the
+last was committed. At the end two of the real keepers fall silent, one after the other.
 """
 
 import asyncio
+import itertools
 import json
 import os
 import shutil
@@ -53,6 +54,7 @@ class Relay:
             name: {"member": {"name": name, "address": address, "boot": BOOT}, "shares": {}} for name in names
         }
         self.tallies: dict[str, Any] = {}
+        self.routine_ticks = 1
         self.tokens: dict[str, str] = {}
         self.tell(list(self.reports.values()), {})
 
@@ -60,10 +62,12 @@ class Relay:
         send(self.writer, {"reports": reports, "gone": {}, "tallies": tallies, "urgent": urgent})
 
     async def beat(self) -> None:
-        while not await asyncio.sleep(TICK_SECONDS):
-            for tally in self.tallies.values():
+        for tick in itertools.count():
+            await asyncio.sleep(TICK_SECONDS)
+            due = dict(list(self.tallies.items())[tick % self.routine_ticks::self.routine_ticks])
+            for tally in due.values():
                 tally.update(tasks=tally["tasks"] + 999, cpu_seconds=time.monotonic(), work_seconds=time.monotonic())
-            self.tell([], self.tallies)
+            self.tell([], due)
 
     def cut(self, token: str, epoch: int) -> None:
         self.tallies[token].update(epoch=epoch, safe=[1])
@@ -95,6 +99,8 @@ class Relay:
 
     async def listen(self, reader: asyncio.StreamReader) -> None:
         while message := await receive(reader):
+            if "pulse" in message and "--every-tick" not in sys.argv:
+                self.routine_ticks = 1 + message["pulse"]["attempts"] // 200  # as in Tree::routine_ticks
             for parcel in message.get("parcels", []):
                 self.follow(json.loads(parcel["text"]))
 

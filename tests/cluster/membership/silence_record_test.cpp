@@ -91,6 +91,16 @@ TEST(SilenceRecord, PausesAndLossesAreForgottenAfterAnHourOfWorkAndNotOfRest) {
   EXPECT_TRUE(record.losses().empty());
 }
 
+TEST(SilenceRecord, ALimitIsWorthHavingForAsLongAsItBeatsTheLinksOwn) {
+  for (const std::size_t machines : {32, 1000}) {
+    SilenceRecord record;
+    record.watch(20s, machines);
+    record.note_pause("m1", 1300ms);
+    lose(record, 1);
+    EXPECT_EQ(record.limit(), machines == 32 ? std::nullopt : std::optional<Duration>(1800ms));
+  }
+}
+
 TEST(SilenceRecord, ACrowdIsNeverGivenUpQuickly) {
   const SilenceRecord record;
   EXPECT_EQ(record.most_at_once(2), 1U);

@@ -127,9 +127,9 @@ void Job::save(Action then) {
   ++writes_;
   JobRecord written = record_;
   if (!report_.empty()) written.submission = saved_.submission;
-  const Action show = [this, written, then = std::move(then)] {
+  const Action show = [this, shown = std::make_shared<JobRecord>(written), then = std::move(then)] {
     --writes_;
-    saved_ = written;
+    saved_ = std::move(*shown);
     if (!std::exchange(accepted_, true) && inputs_) inputs_->note_recorded();
     if (ended() && report_.empty()) pack_report();
     if (then) then();

@@ -532,19 +532,17 @@ Locations Roster::locations() const {
   return all;
 }
 
-std::size_t Roster::count_failure_domains() const {
-  if (counted_domains_.first == version_) return counted_domains_.second;
-  std::set<std::string> labels;
+const Roster::Census& Roster::census() const {
+  if (census_.version == version_) return census_;
+  census_ = {version_};
+  std::set<std::string_view> labels;
   for (const auto& [name, entry] : entries_) {
-    if (entry.state == "up") labels.insert(entry.report.member.failure_domain);
+    if (entry.state != "up") continue;
+    ++census_.up;
+    labels.insert(entry.report.member.failure_domain);
   }
-  counted_domains_ = {version_, labels.size()};
-  return labels.size();
-}
-
-std::size_t Roster::count_up() const {
-  return static_cast<std::size_t>(
-      std::ranges::count_if(entries_, [](const auto& each) { return each.second.state == "up"; }));
+  census_.failure_domains = labels.size();
+  return census_;
 }
 
 std::size_t Roster::count_settled() const {

@@ -99,8 +99,8 @@ class Roster {
   // Of the machines of those copies that are not down. Suspects come last.
   [[nodiscard]] Names addresses_of(const std::vector<Copy>& copies) const;
   [[nodiscard]] bool is_up(const std::string& name) const;
-  [[nodiscard]] std::size_t count_up() const;                     // with those that retire
-  [[nodiscard]] bool is_retiring(const std::string& name) const;  // or has notice
+  [[nodiscard]] std::size_t count_up() const { return census().up; }  // with those that retire
+  [[nodiscard]] bool is_retiring(const std::string& name) const;      // or has notice
   [[nodiscard]] bool stays(const std::string& name) const { return is_up(name) && !is_retiring(name); }
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
@@ -118,8 +118,10 @@ class Roster {
   // Leaves out those that are retiring.
   [[nodiscard]] Names up(bool including_benched) const;
   [[nodiscard]] Fleet fleet() const;
-  [[nodiscard]] std::size_t count_failure_domains() const;  // that have a machine up
-  [[nodiscard]] Locations locations() const;                // of all, up or not
+  [[nodiscard]] std::size_t count_failure_domains() const {
+    return census().failure_domains;
+  }                                           // that have a machine up
+  [[nodiscard]] Locations locations() const;  // of all, up or not
   // Those that are up, and that the next coordinator would wait for.
   [[nodiscard]] std::size_t count_settled() const;
   [[nodiscard]] std::string any_suspect() const { return suspects_.empty() ? "" : suspects_.begin()->first; }
@@ -133,6 +135,13 @@ class Roster {
   [[nodiscard]] std::uint64_t version() const { return version_; }
 
  private:
+  struct Census {
+    std::uint64_t version = 0;
+    std::size_t up = 0;
+    std::size_t failure_domains = 0;
+  };
+
+  [[nodiscard]] const Census& census() const;
   // Calls a machine after `delay`, unless its state has been settled by then, or it is being called already.
   void probe(const std::string& name, Duration delay, Timeout timeout);
   void dial(const std::string& name, const std::shared_ptr<Call>& call, Timeout timeout);
@@ -180,9 +189,9 @@ class Roster {
   };
   Departure departure_;
   std::uint64_t version_ = 1;
-  mutable std::pair<std::uint64_t, std::size_t> counted_domains_;  // with the version at which they were
-  std::size_t probes_ = 0;                                         // under way
-  std::optional<Instant> next_turn_ = Instant();                   // none while a look is under way
+  mutable Census census_;
+  std::size_t probes_ = 0;                        // under way
+  std::optional<Instant> next_turn_ = Instant();  // none while a look is under way
   std::size_t turn_ = 0;
   std::size_t yardstick_turn_ = 0;
   std::string deposed_;  // the last coordinator, until it has been examined
