@@ -4,14 +4,17 @@
 
 A step is one of these, and a job's may end in `@N` to run on N machines, or `@NxJ` for J such jobs at once:
     empty                the smallest job
-    hot                  troth-bench hot
+    hot                  troth-bench hot, which checks itself
+    tree:SECONDS         one connected job with no hints, of so many seconds a worker, which checks itself
     speeds               measures the machines, so that later `hlu` records in that file have an `efficiency`
     hlu:UNKNOWNS:K       K systems, checked against references.json
     couriers:N:STEPS     a long job that takes almost no CPU, and checks itself
     commands             times each `troth` command
+    machines             records how many are up, and their pauses and losses
 For later steps, `label=TEXT` names the records, `options=TEXT` goes to `troth submit`, and `limit=SECONDS`
 cancels a job that takes longer. With stand-in machines, `kill=N` kills N of them after a job's first checkpoint,
-and `pause=N` stops N for 15 seconds. The exit status is 1 if a job was not done, or its digest was wrong.
+and `pause=N` stops N for 15 seconds. The exit status is 1 if a job was not done, or its digest was wrong
+or is not known.
 """
 
 import contextlib
@@ -29,9 +32,25 @@ REFERENCES = json.loads(pathlib.Path(__file__).with_name("references.json").read
 KEPT = (
     "state error result seconds start_seconds machines cores attempts checkpoints tasks tasks_rerun "
     "restored_tasks cpu_seconds work_seconds peak_bytes network_bytes stolen_tasks submitted_at history "
-    "groups course"
+    "groups course most_home_copies_sent most_home_operations most_relay_copies_sent most_relay_operations"
 ).split()
 SAMPLE_SECONDS = 4
+
+
+def machines_up(status: Any) -> list[Any]:
+    return [each for each in status["machines"] if each["state"] == "up"]
+
+
+def in_brief(fields: dict[str, Any]) -> dict[str, Any]:
+    """In place of the history: the seconds until each attempt ran, and until each lost machine was given up."""
+    brief = {key: round(value, 3) if isinstance(value, float) else value for key, value in fields.items() if value}
+    history = brief.pop("history", [])
+    ends = [brief.pop("submitted_at", 0), *(each["ended_at"] for each in history)]
+    brief["starts"] = [each["running_at"] and round(each["running_at"] - end, 2) for end, each in zip(ends, history)]
+    losses = [each["lost"] for each in history if each["lost"]]
+    brief["give_ups"] = [round(each["given_up_at"] - each["last_heard_at"], 2) for each in losses]
+    brief["stops"] = [each["ended_because"] for each in history if not each["lost"]][:-1]
+    return {key: value for key, value in brief.items() if value != []} | {"right": fields.get("right", True)}
 
 
 class Campaign:
@@ -50,12 +69,14 @@ class Campaign:
         line = json.dumps({"step": step, "label": self.settings["label"], **fields})
         with self.records.open("a") as records:
             print(line, file=records)
-        print(line, flush=True)
+        print(step, self.settings["label"], json.dumps(in_brief(fields)), flush=True)
 
     def command_for(self, name: str) -> list[object]:
         kind, *sizes = name.split(":")
         if kind == "hlu":
             return [self.programs / "troth-hlu", "--unknowns", sizes[0], "--systems", sizes[1]]
+        if kind == "tree":
+            return [self.programs / "troth-bench", "tree-search", "--seconds", sizes[0]]
         if kind in ("couriers", "speeds"):
             return [self.programs / kind, *sizes]
         return {"empty": [self.programs / "fib", 1], "hot": [self.programs / "troth-bench", "hot"]}[kind]
@@ -70,8 +91,7 @@ class Campaign:
             time.sleep(0.5)
         else:
             return
-        up = [each for each in status["machines"] if each["state"] == "up"]
-        victims = random.Random(1).sample(up, killed + paused)
+        victims = random.Random(1).sample(machines_up(status), killed + paused)
         print(f"struck at {time.time():.1f}:", *(each["name"] for each in victims), flush=True)
         for each in victims[:killed]:
             os.kill(each["keeper_pid"], signal.SIGKILL)
@@ -108,9 +128,11 @@ class Campaign:
 
     def run_jobs(self, step: str) -> None:
         name, _, share = step.partition("@")
+        kind, _, size = name.partition(":")
         machines, _, count = share.partition("x")
         options = self.settings["options"].split() + (["--machines", machines] if machines else [])
         options += ["--no-checkpoints"] if name == "speeds" else []
+        up = machines_up(json.loads(self.troth("status", "--json"))) if kind == "tree" else []
         jobs = [self.troth("submit", *options, "--", *self.command_for(name)).strip() for _ in range(int(count or 1))]
         for job in jobs:
             self.strike(job)
@@ -120,11 +142,17 @@ class Campaign:
                 fields["right"] = report["result"] == REFERENCES[name]["digest"]
                 if fields["right"] and not machines and (speed := self.measured_speed()):
                     fields["efficiency"] = round(REFERENCES[name]["steps"] / speed / report["seconds"], 3)
+            if up and not machines and report["state"] == "done":
+                # Its tasks take the same time on any core. Lost machines still count.
+                work = float(size) * sum(each["nodes"] * each["workers"] for each in up)
+                cores = len(up) * report["cores"] / report["machines"]
+                fields["efficiency"] = round(work / cores / report["seconds"], 3)
             if name == "speeds" and report["state"] == "done":
                 speeds = sorted(json.loads(fields.pop("result")))
                 fields["steps_a_second"] = sum(speeds)
                 fields["deciles"] = [speeds[(len(speeds) - 1) * tenth // 10] for tenth in range(11)]
-            self.all_right &= report["state"] == "done" and fields.get("right", True)
+            fields["right"] = report["state"] == "done" and fields.get("right", kind != "hlu")
+            self.all_right &= fields["right"]
             self.record(step, fields)
 
     def time_commands(self) -> None:
@@ -150,6 +178,11 @@ class Campaign:
             self.settings[name] = value
         elif step == "commands":
             self.time_commands()
+        elif step == "machines":
+            status = json.loads(self.troth("status", "--json"))
+            away = [each["name"] for each in status["machines"] if each["state"] != "up"]
+            fields = {key: status.get(key) for key in ("coordinator", "silences")}
+            self.record(step, {"up": len(machines_up(status)), "away": away, **fields})
         else:
             self.run_jobs(step)
 
