@@ -89,10 +89,9 @@ class Cluster {
   std::optional<GroupPlan> plan;
   int interrupted = 0;  // attempts that a live machine was told to drop
   int doubled = 0;      // steps of a system that also ran elsewhere
-  int uncut = 0;        // interrupted ones that had run tasks, and were never paused
   int results_to_lose = 0;
-  int unsampled_steps = 0;  // the first of an attempt, in which its tally has no tasks yet
   int steps_between_cuts = 30;
+  std::size_t largest_batch = 0;
   std::uint64_t system_bytes = 30 << 20;
 
  private:
@@ -130,6 +129,7 @@ class Cluster {
       plan->note_fetched(each.id, results_to_lose-- <= 0 && machines[each.machine].orders.contains(each.id),
                          now);
     for (const GroupPlan::Answer& answer : plan->take_answers()) {
+      largest_batch = std::max(largest_batch, answer.serials.size());
       std::string expected;
       for (const std::uint64_t serial : answer.serials) {
         expected += std::to_string(serial) + " ";
@@ -161,7 +161,6 @@ class Cluster {
     Share& share = machine.report.share;
     if (own == machine.orders.end() || own->second.token != share.token) {
       interrupted += share.started && share.result.hash.empty() ? 1 : 0;
-      uncut += share.started && share.result.hash.empty() && machine.paused_steps == 0 ? 1 : 0;
       machine.report = {};
       if (own != machine.orders.end()) prepare(name, machine, own->second);
     } else if (!own->second.layout.is_null()) {
@@ -204,7 +203,6 @@ class Cluster {
     tally.attempt = order.signal.attempt;
     tally.tasks = static_cast<std::uint64_t>(machine.tasks);
     const auto all = share.restored_tasks + static_cast<std::int64_t>(tally.tasks * order.machines.size());
-    if (machine.steps < unsampled_steps) tally.tasks = 0;
     const auto position =
         static_cast<std::size_t>(std::ranges::find(order.machines, name) - order.machines.begin());
     const std::int64_t settled = committed.token == order.token ? committed.epoch : 0;
@@ -404,25 +402,10 @@ TEST(GroupPlan, AGroupWithNoCheckpointTakesItsWorkToAQuickerMachine) {
   cluster.steps_between_cuts = 100000;
   cluster.machines["m1"].speed = 0.4;
   const Instant slows = cluster.now + 260s;
-  cluster.run([&] { cluster.machines["m1"].speed = cluster.now < slows ? 0.4 : 0.3; });
+  cluster.run([&] { cluster.machines["m1"].speed = cluster.now < slows ? 0.4 : 0.1; });
   const GroupTally tally = cluster.plan->tally().groups;
   EXPECT_EQ(tally.moved, 1U);
   EXPECT_EQ(tally.tasks_rerun, 0U);
-}
-
-TEST(GroupPlan, AGroupThatMovesBeforeItsTasksAreSampledMakesItsFinalCut) {
-  Cluster cluster(1, 2, 12, 10s);
-  cluster.unsampled_steps = 5;
-  cluster.system_bytes = 1 << 20;
-  Machine& slow = cluster.machines["m1"];
-  slow.speed = 0.4;
-  const Instant second_group = cluster.now + 20s;
-  cluster.run([&] {
-    for (int index = 0; index < 12 && cluster.now > second_group && slow.steps == 1; ++index)
-      cluster.machines["new" + std::to_string(index)];
-  });
-  EXPECT_EQ(cluster.plan->tally().groups.moved, 1U);
-  EXPECT_EQ(cluster.uncut, 0);
 }
 
 TEST(GroupPlan, ALaggingGroupWhoseTasksTakeNoCpuHasTimeToSaveThem) {
@@ -435,6 +418,12 @@ TEST(GroupPlan, ALaggingGroupWhoseTasksTakeNoCpuHasTimeToSaveThem) {
   const GroupTally tally = cluster.plan->tally().groups;
   EXPECT_EQ(tally.moved, 1U);
   EXPECT_EQ(tally.tasks_rerun, 0U);
+}
+
+TEST(GroupPlan, BatchesGrowWithTheCrew) {
+  Cluster cluster(1, 500, 6000, 1s);
+  cluster.run();
+  EXPECT_GE(cluster.largest_batch, 6U);
 }
 
 TEST(GroupPlan, LeavesOutAMachineThatIsUnfitOrOfAnotherKind) {

@@ -23,7 +23,6 @@ constexpr Duration least_starvation = 1s;
 constexpr double envied_lead = 1.25;
 // Forecasts are rough, so another machine must promise to take no more than this share of the time.
 constexpr double worth_waiting = 0.9;
-constexpr double worth_moving = 0.8;
 // So that no machine is passed over for long.
 constexpr double least_speed = 0.1;
 // The kind of group may be to blame after all.
@@ -155,23 +154,6 @@ void GroupPlan::complete_moves(Names& idle, Instant now) {
     } else if (group.stage == Stage::waiting && other->second.may_move()) {
       move(other->second, "", now);
     }
-  }
-}
-
-// Once one cannot be helped, those that would end before it do not matter.
-void GroupPlan::move_to_quicker(Names& idle, Instant now) {
-  std::multimap<double, Group*, std::greater<>> by_seconds_left;
-  for (auto& [id, group] : groups_) {
-    if (idle.empty() || !group.may_move()) continue;
-    by_seconds_left.emplace(seconds_left(group, now) / hand_of(group).speed, &group);
-  }
-  for (const auto& [seconds, group] : by_seconds_left) {
-    if (idle.empty()) return;
-    if (group->seconds_to_move() + seconds_left(*group, now) / hands_.at(idle.front()).speed >
-        worth_moving * seconds)
-      return;
-    move(*group, idle.front(), now);
-    idle.erase(idle.begin());
   }
 }
 

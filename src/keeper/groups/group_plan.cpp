@@ -13,6 +13,9 @@ constexpr Duration census_time = 3s;
 constexpr unsigned commits_to_keep_result = 3;
 // Starting a group's nodes takes about a tenth of a second.
 constexpr double least_batch_seconds = 4;
+// A group costs the dispatcher about this much of a core, whatever its size.
+constexpr double dispatch_seconds = 0.004;
+constexpr double dispatching_share = 0.25;
 constexpr std::size_t largest_batch = 256;
 
 }  // namespace
@@ -190,12 +193,16 @@ std::size_t GroupPlan::width_of(const Bundle& bundle) const {
   return std::max<std::size_t>(1, static_cast<std::size_t>(machines + 0.01));
 }
 
-// Enough to fill the machine's cores and to pay for the start, but fewer as the queue runs out.
+// Enough to fill the machine's cores, to pay for the start and to spare the dispatcher. They get fewer as the
+// queue runs out, but not so few that the whole crew waits for its next.
 std::size_t GroupPlan::batch_size(const Hand& hand, std::size_t width) const {
-  const double for_time = usual_.seconds > 0 ? least_batch_seconds * usual_.bundles / usual_.seconds : 1;
-  const std::size_t fair = (queue_.size() * width + hands_.size() - 1) / hands_.size();
+  const double a_second = usual_.seconds > 0 ? usual_.bundles / usual_.seconds : 0;
+  const double round_seconds = dispatch_seconds * static_cast<double>(hands_.size() / width);
+  const double for_time = a_second * std::max(least_batch_seconds, round_seconds / dispatching_share);
   const double enough = std::clamp<double>(std::max<double>(for_time, hand.report.workers), 1, largest_batch);
-  return std::min(fair, static_cast<std::size_t>(enough));
+  const std::size_t fair = (queue_.size() * width + hands_.size() - 1) / hands_.size();
+  return static_cast<std::size_t>(
+      std::min(std::max(static_cast<double>(fair), a_second * round_seconds / 2), enough));
 }
 
 GroupPlan::Group& GroupPlan::add_group(std::vector<Bundle> bundles, Instant now) {
@@ -262,7 +269,6 @@ void GroupPlan::assign(Instant now) {
     start(add_group(std::move(bundles), now), idle, width, now);
   }
   idle.insert(idle.end(), passed_over.begin(), passed_over.end());
-  move_to_quicker(idle, now);
   if (queue_.empty()) relieve_starved(now);
   move_laggards(idle, now);
   offer_to_grow(queue_.empty() ? idle.size() : 0, now);

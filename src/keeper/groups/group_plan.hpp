@@ -229,7 +229,6 @@ class GroupPlan {
   [[nodiscard]] Names pass_over_slow(Names& idle, Instant now) const;
   void move(Group& group, const std::string& machine, Instant now);
   void complete_moves(Names& idle, Instant now);
-  void move_to_quicker(Names& idle, Instant now);
   void offer_to_grow(std::size_t idle, Instant now);
   void relieve_starved(Instant now);
   void move_laggards(Names& idle, Instant now);

@@ -223,8 +223,11 @@ void Hand::pass_on_order() {
   // The layout may answer the report of an earlier Hand.
   if (!attempt_ || !attempt_->share().prepared || order.layout.is_null()) return;
   attempt_->follow_layout(order.layout);
-  attempt_->follow(order.signal);
   const Names& machines = order.machines;
+  // A lone machine need not be told that its group has a result.
+  Signal signal = order.signal;
+  signal.finishing |= machines.size() == 1 && !share_.result.hash.empty();
+  attempt_->follow(signal);
   // The layout has given several machines each other.
   if (machines.size() > 1 && order.partners.empty() && !partners_) return;
   if (std::exchange(partners_, order.partners) == order.partners) return;
@@ -242,6 +245,7 @@ void Hand::take_result(const Json& message, const fs::path& folder) {
     share_.result = result;
     share_.figures = {{"tasks", tasks}};
     if (!error.empty()) share_.verdict = {Trouble::unfit, "cannot keep a group's result: " + error};
+    pass_on_order();
     reporter_.request();
   };
   lifetime_.offload(
