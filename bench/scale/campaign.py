@@ -45,6 +45,10 @@ def in_brief(fields: dict[str, Any]) -> dict[str, Any]:
     """In place of the history: the seconds until each attempt ran, and until each lost machine was given up."""
     brief = {key: round(value, 3) if isinstance(value, float) else value for key, value in fields.items() if value}
     history = brief.pop("history", [])
+    brief.pop("course", None)
+    if "silences" in brief:
+        pauses = [each["seconds"] for each in brief["silences"]["longest_pauses"]]
+        brief["silences"] = {**brief["silences"], "longest_pauses": pauses}
     ends = [brief.pop("submitted_at", 0), *(each["ended_at"] for each in history)]
     brief["starts"] = [each["running_at"] and round(each["running_at"] - end, 2) for end, each in zip(ends, history)]
     losses = [each["lost"] for each in history if each["lost"]]
