@@ -25,8 +25,9 @@
 
 ## Figures
 
-`troth-bench tree-search --seconds 0.1`, on a host that others were loading too. Each is one run, and the changes were not timed apart.
+`troth-bench tree-search`, with `--seconds` 0.1 and 0.005, on a host that others were loading too. Each is one run, and the changes were not timed apart.
 
 | | c341a142 | Now |
 |---|---|---|
 | 100 nodes, on two cores with four busy loops | A machine sat out after 40 s, and the job had not ended at 50 | One attempt, of 65 s |
+| 1,000 nodes, as 10 × 100 on four cores | Not run. 6777516b had not started after 150 s. | One attempt, of 41 s, of which 9 were its start |
