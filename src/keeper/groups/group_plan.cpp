@@ -197,7 +197,8 @@ std::size_t GroupPlan::width_of(const Bundle& bundle) const {
 // queue runs out, but not so few that the whole crew waits for its next.
 std::size_t GroupPlan::batch_size(const Hand& hand, std::size_t width) const {
   const double a_second = usual_.seconds > 0 ? usual_.bundles / usual_.seconds : 0;
-  const double round_seconds = dispatch_seconds * static_cast<double>(hands_.size() / width);
+  const double round_seconds =
+      dispatch_seconds * static_cast<double>(hands_.size()) / static_cast<double>(width);
   const double for_time = a_second * std::max(least_batch_seconds, round_seconds / dispatching_share);
   const double enough = std::clamp<double>(std::max<double>(for_time, hand.report.workers), 1, largest_batch);
   const std::size_t fair = (queue_.size() * width + hands_.size() - 1) / hands_.size();
