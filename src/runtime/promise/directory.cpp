@@ -367,6 +367,8 @@ void Directory::on_relayed_release(Message& message) {
   // Weight that came up the tree goes on up it.
   if (cell.away) widen(*link);
   LinkDetails& kept = details(*link);
+  // That weight has lingered already, and a long stay at each level would add up.
+  kept.stay = std::min<std::uint8_t>(kept.stay, CopyCache::first_hot_stay);
   kept.borrowed += message.in.get<std::uint64_t>();
   if ((message.subject & anchored_bit) != 0) {
     kept.is_anchored = true;
