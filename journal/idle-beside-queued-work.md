@@ -62,7 +62,20 @@ One set, with the builds in turn. Every run is listed, and every answer was righ
 | No trust in a machine's load | Half the steals, but UTS took 2.12 and 2.01 s. The rule stays. |
 | Hold back coroutines that converse in brief steps | Of 18 simulated settings, one went from 2.64 times one machine's time to 0.72. Two with lone workers got worse, from 2.73 to 3.33 and from 1.19 to 1.79. A first form, blind to the trip's length, also lost a gain of 2.5 on near machines. |
 
-The spacing of polls among brief tasks was deleted on [earlier evidence](loops-that-come-again.md), and not timed again.
+## On one quiet host
+
+The spacing of polls among brief tasks was deleted, on [earlier evidence](loops-that-come-again.md). These runs took turns, on stand-ins, and f87800239 has other changes too.
+None differs by more than its scatter, though `overlay`'s median is 9% worse, as it was without that rule before.
+
+| | c341a142 | f87800239 |
+|---|---|---|
+| `task-bench-metg` on 4 × 1, µs | 123, 116, 129 | 124, 125, 105 |
+| `circuit --work 5` on 4 × 2, ÷ its bound | 1.94, 2.28, 2.37 | 2.16, 2.09, 2.16 |
+| `overlay` | 3.60, 2.95, 3.34 | 3.73, 3.65, 2.67 |
+| `ledgers` | 2.18, 2.06, 2.04 | 1.86, 1.99, 2.03 |
+| `patches` | 1.37, 1.52, 1.57 | 1.70, 1.54, 1.37 |
+
+The simulated H-LU of 32,768 unknowns with no hints took 2.68 and 2.71 s with lending and the new price, against 2.61 and 2.71.
 
 ## A thousand machines
 
