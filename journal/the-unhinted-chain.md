@@ -75,6 +75,22 @@ A third set, which was quiet, with 131,072 unknowns. The builds took turns. The 
 The job moves 2.4 times the hinted one's bytes, where the study's patch moved 19 GB on a noisy set. That is the likeliest next cause, but this run was not traced.
 Dealing is not what adds them: with no kernel dealt, `virtual` moves 25.4 GB, and 23.9 with joining and twice the grain too, in the same time.
 
+A fourth set was noisier, and the new build had the kept rules. These are single runs, in turn. Nobody tuned on the last six, but the rule for streams was written with `rivers` in view, and tried on it once in the simulator.
+
+| Seconds | c341a142 | With both rules | The work ÷ 8 cores ÷ that |
+|---|---|---|---|
+| The H-LU without hints | 39.7 | **19.9** | |
+| With hints | 10.1 | 9.1 | |
+| Ratio | 3.9 | **2.2** | |
+| `radiation --work 500` | 6.8 | 6.9 | 9.1 |
+| `rivers --work 200` | 14.5 | 6.6 | 3.8 |
+| `cholesky --work 500` | 8.1 | 7.9 | 8.1 |
+| `joins --work 300` | 9.9 | 8.4 | 4.5 |
+| `particles --work 150` | 9.2 | 5.6 | 3.2 |
+| `treaps --work 4` | 2.1 | 1.6 | 0.3 |
+
+None reaches a gain of 16. `rivers` sent twice the packets, and `joins` a quarter more bytes.
+
 ## What did not help, and wrong guesses
 
 | Trial | Real H-LU, against 9.4 to 10.3 | `contended`, 65,536 unknowns on 32 × 8 |
