@@ -2,8 +2,9 @@
 
 from collections import Counter
 
+from checker import ENDED
 from cluster import eventually
-from stage import ENDED, Stage, scenario
+from stage import Stage, scenario
 
 
 @scenario(6, needs_root=True)

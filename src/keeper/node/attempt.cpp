@@ -175,6 +175,8 @@ void Attempt::on_prepared(std::shared_ptr<Prepared> prepared) {
 void Attempt::follow_layout(const Json& packed) {
   if (!share_.prepared || layout_.attempt != 0 || packed.at("attempt") != order_.attempt) return;
   choose_cut(packed);
+  if (events_.lingerers != nullptr && !layout_.restore.empty())
+    events_.lingerers->note_cut(Layout::cut_of(order_, layout_.origin));
   for (const DomainSlot& slot : slots_in(layout_, machine_)) domains_.push_back({.slot = slot});
   const std::vector<std::uint32_t>& partners = layout_.partners.at(position_);
   CheckpointCopier::Charge charge{order_.submission.id, order_.attempt,

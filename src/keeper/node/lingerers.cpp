@@ -101,7 +101,6 @@ void Lingerers::on_exit(const std::shared_ptr<Process>& process) {
 }
 
 void Lingerers::follow(const Order& order) {
-  note_cut(order.newest_cut());
   if (may_linger(order, last_, machine_.self.boot)) return;
   tasks_.clear();
   if (!std::exchange(processes_, {}).empty()) on_news_();
