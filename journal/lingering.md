@@ -41,6 +41,8 @@ An attempt that runs out of memory beside lingerers is repeated without them, so
 ## What went wrong
 
 - **A hold that only the coordinator remembered.** It confirmed the hold and lost its office before the machines had heard. The next one resumed the job, and a task from before the hold went on. Seed 29 of the coordinator showed it, and the catalog now has the number.
+- **We guessed that a thread would seldom be parked inside the runtime.** Beside a task that only made and dropped buffers, a tester saw it hold the heap's lock in 7 of 24 restarts. Each took 3 s longer, and lost its lingerer.
+  To count the locks that a thread holds would tax every task. So another thread now takes the shared ones, and if it cannot, the parked one goes on and is stopped again.
 - **The driver's desk has a thread of its own,** which reads values. It must end before they are freed.
 - **Taking a value is not running the task.** It would have taught the scheduler that tasks of 15 s take microseconds, so it is not timed.
 

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 
 #include "runtime/inspect/task_watch.hpp"
 #include "runtime/task/worker.hpp"
@@ -12,7 +13,9 @@
 namespace troth::runtime {
 namespace {
 
-constexpr std::chrono::seconds patience{1};
+constexpr std::chrono::seconds patience{2};
+constexpr std::chrono::microseconds nap{100};
+constexpr std::chrono::milliseconds first_wait_for_locks{4};
 
 int parking_signal() { return SIGRTMAX - 3; }
 
@@ -20,7 +23,19 @@ void park(int /*signal*/) {
   Worker* const worker = Worker::current();
   if (worker == nullptr || !worker->domain().uplink.sealed.load()) return;
   worker->thread().is_parked.store(true);
-  for (;;) pause();
+  for (const timespec time{0, 2'000'000}; worker->thread().is_parked.load();) nanosleep(&time, nullptr);
+}
+
+// Takes each lock that a lingerer or the housekeeper is sure to need.
+void take_shared_locks(Domain& domain) {
+  name_runtime_thread();
+  domain.heap.return_free_pages(0);
+  domain.cells.return_free_pages();
+  (void)domain.budget.force([](Task&, Need::Use) { return false; });
+  (void)domain.errors.sums();
+  ThreadContext context(domain);
+  context.release(*context.new_parcel({}));
+  const std::scoped_lock hold(domain.cut.lock, domain.store.lock);
 }
 
 bool has_file_lock(int thread) {
@@ -46,15 +61,22 @@ void allow_parking() {
   sigaction(parking_signal(), &action, nullptr);
 }
 
-bool park_worker(const Domain& domain, std::uint32_t worker) {
-  const WorkerState& thread = domain.scheduler.threads()[worker];
+bool park_worker(Domain& domain, std::uint32_t worker) {
+  WorkerState& thread = domain.scheduler.threads()[worker];
   const int id = thread.thread_id.load();
   const Instant give_up = domain.clock.now() + patience;
-  // One that is between tasks sleeps by itself, and may hold the runtime's locks until then.
-  for (bool is_sent = false; !thread.is_parked.load(); domain.clock.sleep(std::chrono::microseconds(100))) {
-    if (!is_sent && thread.state.load() == WorkerState::asleep) return true;
-    if (!is_sent && Peek(domain).running_on(thread)) is_sent = syscall(SYS_tkill, id, parking_signal()) == 0;
-    if (domain.clock.now() > give_up) return false;
+  for (Duration wait = first_wait_for_locks;; wait += wait / 8) {
+    // One that is between tasks sleeps by itself.
+    for (bool is_sent = false; !thread.is_parked.load(); domain.clock.sleep(nap)) {
+      if (!is_sent && thread.state.load() == WorkerState::asleep) return true;
+      if (!is_sent && Peek(domain).running_on(thread))
+        is_sent = syscall(SYS_tkill, id, parking_signal()) == 0;
+      if (domain.clock.now() > give_up) return false;
+    }
+    // It may have stopped inside the runtime, with a lock. It then goes on, and is stopped again.
+    const std::future<void> trial = std::async(std::launch::async, take_shared_locks, std::ref(domain));
+    if (trial.wait_for(wait) == std::future_status::ready) break;
+    thread.is_parked.store(false);
   }
   return !TaskWatch::has_helpers(domain) && !has_file_lock(id);
 }

@@ -10,6 +10,6 @@ void allow_parking();
 
 // As Host::park(). Nothing tells whose a thread, a child process or a lock on a file is, so any of them is a
 // reason to refuse.
-[[nodiscard]] bool park_worker(const Domain& domain, std::uint32_t worker);
+[[nodiscard]] bool park_worker(Domain& domain, std::uint32_t worker);
 
 }  // namespace troth::runtime

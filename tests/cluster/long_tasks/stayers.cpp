@@ -1,6 +1,6 @@
 // A plain task that lasts until a file exists, with whatever the words put beside it. Each run of a task
 // notes its process in a folder.
-//   stayers FOLDER GATE [coroutine] [lock] [ballast] [mail] [group] [spawns]
+//   stayers FOLDER GATE [coroutine] [lock] [churn] [ballast] [mail] [group] [spawns]
 //   DRIVEN_FOLDER=FOLDER stayers
 #include <fcntl.h>
 #include <sys/file.h>
@@ -64,12 +64,23 @@ troth::task<long> coroutine(Arguments arguments) {
   co_return 0;
 }
 
+// It returns a future, so it cannot linger, and it spends much of its time in the heap.
+future<long> churn(const Arguments& arguments) {
+  note(arguments, "churn");
+  while (!std::filesystem::exists(arguments.at(1))) {
+    for (int turn = 0; turn < 10'000; ++turn) Bytes(1UL << 20).mutable_data()[0] = 0;
+  }
+  return spawn<zero>();
+}
+
 future<long> root(const Arguments& arguments) {
   const future<Bytes> input = has(arguments, "mail") ? troth::receive<char>("input") : spawn<ones>(50'000UL);
   const future<Bytes> output = spawn<slow>(beside, arguments, input);
   if (has(arguments, "mail")) troth::emit("output", output);
   std::vector terms{spawn<count>(output)};
   if (has(arguments, "coroutine")) terms.push_back(spawn<coroutine>(beside, arguments));
+  for (int each = 0; each < 4 && has(arguments, "churn"); ++each)
+    terms.push_back(spawn<churn>(beside, arguments));
   for (int piece = 0; piece < 48 && has(arguments, "ballast"); ++piece)
     terms.push_back(spawn<nothing_of>(beside, spawn<ones>(beside, 1UL << 20), terms.front()));
   for (int group = 0; group < 4 && has(arguments, "group"); ++group)

@@ -101,6 +101,12 @@ class LingeringTest(ClusterTest):
         eventually("the coroutine begins again", lambda: len(self.notes("coroutine")) == 2)
         self.finish(runs=1)
 
+    def test_no_task_is_parked_with_a_lock_of_the_runtimes(self) -> None:
+        self.begin("churn", workers=5)
+        eventually("the others have begun", lambda: len(self.notes("churn")) == 4)
+        self.lose_node()
+        self.finish(runs=1)
+
     def test_no_task_is_parked_with_a_lock_on_a_file(self) -> None:
         self.begin("coroutine", "lock")
         eventually("the coroutine has begun", lambda: self.notes("coroutine"))
