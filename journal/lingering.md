@@ -46,6 +46,13 @@ An attempt that runs out of memory beside lingerers is repeated without them, so
 - **The driver's desk has a thread of its own,** which reads values. It must end before they are freed.
 - **Taking a value is not running the task.** It would have taught the scheduler that tasks of 15 s take microseconds, so it is not timed.
 
+## Measured
+
+| On a busy host | |
+|---|---|
+| `long_tasks_and_losses`: six stand-ins, two chains of two tasks of 15 s, and a loss every 10 s; three seeds | Each task began once, through three losses. The runs took 42, 44 and 44 s, with the cluster's start and the checks. |
+| Instructions for a spawn and its empty task, in a direct run on one worker, by callgrind | 1,773 at c341a142, and 1,774 with this and that day's other changes |
+
 ## Salvage stays
 
 It keeps a quiet machine's finished tasks, and lingering only its running ones. Lingering begins when salvage has ended.

@@ -89,8 +89,9 @@ bool Lingering::conclude(Kept& kept, Instant now) {
   const WorkerState& thread = thread_of(kept);
   const bool has_ended = kept.result->is_set();  // first, so that the steps are all of its effects
   if (thread.state.load() != WorkerState::blocked) kept.ran_at = now;
+  // If an input fails, only the attempt that it belongs to would hear, and its reader waits for ever.
   if ((thread.bookmark.steps.load(relaxed) != kept.steps && !planted<"lingerer-tries-an-effect">) ||
-      now > kept.ran_at + longest_wait_for_memory)
+      now > kept.ran_at + longest_wait_for_memory || thread.awaits_keeper.load())
     return true;
   // If it has returned a future after all, its result is never set, or is set to what another task made.
   if (!has_ended) return has_stopped_[kept.task.worker];
