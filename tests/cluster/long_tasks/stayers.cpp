@@ -1,6 +1,6 @@
 // A plain task that lasts until a file exists, with whatever the words put beside it. Each run of a task
 // notes its process in a folder.
-//   stayers FOLDER GATE [coroutine] [lock] [churn] [ballast] [mail] [group] [spawns]
+//   stayers FOLDER GATE [coroutine] [lock] [churn] [ballast] [mail] [group] [spawns] [further]
 //   DRIVEN_FOLDER=FOLDER stayers
 #include <fcntl.h>
 #include <sys/file.h>
@@ -24,6 +24,7 @@ using Arguments = std::vector<std::string>;
 using Bytes = troth::buffer<char>;
 
 constexpr troth::hints beside{.place = troth::on_machine(1), .pinned = true};
+constexpr troth::hints further{.place = troth::on_machine(2), .pinned = true};
 
 bool has(const Arguments& arguments, const std::string& word) {
   return std::ranges::count(arguments, word) > 0;
@@ -75,7 +76,7 @@ future<long> churn(const Arguments& arguments) {
 
 future<long> root(const Arguments& arguments) {
   const future<Bytes> input = has(arguments, "mail") ? troth::receive<char>("input") : spawn<ones>(50'000UL);
-  const future<Bytes> output = spawn<slow>(beside, arguments, input);
+  const future<Bytes> output = spawn<slow>(has(arguments, "further") ? further : beside, arguments, input);
   if (has(arguments, "mail")) troth::emit("output", output);
   std::vector terms{spawn<count>(output)};
   if (has(arguments, "coroutine")) terms.push_back(spawn<coroutine>(beside, arguments));

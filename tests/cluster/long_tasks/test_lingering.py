@@ -23,6 +23,8 @@ class LingeringTest(ClusterTest):
     def begin(self, *words: str, machines: int = 3, nodes: int = 1, workers: int = 2) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
         self.troth("up", "--machines", machines, "--nodes", nodes, "--workers", workers)
+        if "spare-coordinator" in words and eventually("one leads", lambda: self.status()["coordinator"]) == "m1":
+            words += ("further",)
         self.name = self.troth("submit", "--", STAYERS, self.scratch, self.release_file, *words).strip()
         if "mail" in words:
             (self.scratch / "input").write_bytes(b"\1" * 50_000)
@@ -59,7 +61,7 @@ class LingeringTest(ClusterTest):
         return report
 
     def test_it_outlasts_repeated_losses_and_the_coordinator(self) -> None:
-        self.begin("mail", "group", machines=4)
+        self.begin("mail", "group", "spare-coordinator", machines=4)
         self.lose_node()
         eventually("status says so", lambda: "long tasks of an earlier attempt go on" in str(self.job(self.name)))
         self.assertIn(self.first, self.machine(self.home)["node_pids"])
