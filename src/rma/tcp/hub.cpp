@@ -319,6 +319,7 @@ void Hub::tick(Instant now, Agent& agent) {
     bool hangs_up = false;
     bool stays = true;
     if (watched.lock.try_lock()) {
+      note_rate(watched, now);
       hangs_up = count_silence(watched, now, agent);
       note_silence(watched, now);
       stays = watched.watched;
@@ -327,6 +328,11 @@ void Hub::tick(Instant now, Agent& agent) {
     if (stays) bring_forward(next_tick_, now + tick_time);
     if (hangs_up) switchboard_.hang_up(channel, now);
   });
+}
+
+void Hub::note_rate(Lane& lane, Instant now) {
+  if (lane.link.connection() != nullptr && lane.clear_at.load(relaxed) > now - tick_time)
+    lane.rate.store(pacing_rate(lane.link.socket()), relaxed);
 }
 
 void Hub::note_silence(Lane& lane, Instant now) {

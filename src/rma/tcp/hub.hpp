@@ -75,6 +75,7 @@ class Hub final : public Transport, private Switchboard::Streams {
   void answer_call(Channel channel, Instant now);
   void tick(Instant now, Agent& agent);
   [[nodiscard]] bool paths_are_long() const;
+  static void note_rate(Lane& lane, Instant now);
   void note_silence(Lane& lane, Instant now);
   bool count_silence(Lane& lane, Instant now, Agent& agent);
 

@@ -36,6 +36,10 @@ struct alignas(64) Lane {
   std::atomic<std::int64_t> urgency{INT64_MAX};
   std::atomic<std::size_t> backlog{
       0};  // bytes not yet written, with large chains that are in `mail` or on their way there
+  // These three are for a long path.
+  std::atomic<std::uint64_t> rate{0};   // in bytes a second; 0 until measured
+  std::atomic<Instant> clear_at{};      // when it will have sent its large chains, at that rate
+  std::atomic<std::int64_t> laxest{0};  // the priority of the least urgent of those
 
   // Guarded by `lock`.
   Link link;

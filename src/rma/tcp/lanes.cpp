@@ -11,7 +11,15 @@ constexpr auto relaxed = std::memory_order_relaxed;
 constexpr std::uint32_t crowded = 32;
 constexpr std::uint32_t missed_choice = 2;
 
-// The lanes of a pair share a long path, which more than this many were not seen to fill any better.
+// The rest is for long paths. Until it is measured, a connection is taken to carry this much in a round trip.
+constexpr std::uint64_t first_round_trip_bytes = 96 << 10;
+// Up to here, one packet is better than two.
+constexpr std::size_t unsplit_bytes = 24 << 10;
+// Up to here, a burst is no sooner for being spread, and costs more packets.
+constexpr std::size_t unspread_bytes = 256 << 10;
+// An estimate that is too low is held against a lane for no more round trips than this.
+constexpr int most_booked_trips = 4;
+// The lanes of a pair share a path, which more than this many were not seen to fill any better.
 constexpr std::uint32_t most_long_lanes = 4;
 
 }  // namespace
@@ -51,10 +59,11 @@ Lane* Lanes::take_wanted() {
   return nullptr;
 }
 
-Lane& Lanes::choose_for_small() { return is_long() ? at(main_lane) : choose(); }
+Lane& Lanes::choose_for_small() { return is_long() ? at(main_lane) : choose_on_short_path(); }
 
-Lane& Lanes::choose_for_large(std::int64_t priority) {
-  return priority == last_priority ? most_behind() : choose();
+Lane& Lanes::choose_for_large(std::size_t bytes, std::int64_t priority, Instant now) {
+  if (priority == last_priority) return most_behind();
+  return is_long() ? choose_on_long_path(bytes, priority, now) : choose_on_short_path();
 }
 
 Lane& Lanes::most_behind() {
@@ -66,17 +75,14 @@ Lane& Lanes::most_behind() {
   return *worst;
 }
 
-// The first lane that could write at once, or else the one with the least to write. Nothing can pass the
-// bytes that a long path has been given, so there the main lane takes large chains only while it is the only
-// one.
-Lane& Lanes::choose() {
-  const auto is_connected = [](const Lane* lane) { return lane != nullptr && lane->connected.load(relaxed); };
-  const auto others = made().subspan(std::min<std::size_t>(main_lane + 1, made().size()));
+// The first lane that could write at once, or else the one with the least to write.
+Lane& Lanes::choose_on_short_path() {
   Lane* best = nullptr;
-  for (Lane* const lane : is_long() && std::ranges::any_of(others, is_connected) ? others : made()) {
-    if (!is_connected(lane)) continue;
+  for (const auto& entry : made()) {
+    Lane* const lane = entry.load();
+    if (lane == nullptr || !lane->connected.load(relaxed)) continue;
     const std::size_t backlog = lane->backlog.load(relaxed);
-    if (backlog < batch_bytes && !lane->full.load(relaxed) && (is_long() || !lane->lock.is_held())) {
+    if (backlog < batch_bytes && !lane->full.load(relaxed) && !lane->lock.is_held()) {
       note_crowding(0);
       return *lane;
     }
@@ -85,6 +91,67 @@ Lane& Lanes::choose() {
   if (best == nullptr) return at(main_lane);
   note_crowding(missed_choice);
   return *best;
+}
+
+Duration Lanes::time_for(const Lane& lane, std::size_t bytes) const {
+  const std::uint64_t rate = lane.rate.load(relaxed);
+  const double nanoseconds_a_byte = rate != 0
+                                        ? 1e9 / static_cast<double>(rate)
+                                        : static_cast<double>(round_trip().count()) / first_round_trip_bytes;
+  return Duration(static_cast<Duration::rep>(static_cast<double>(bytes) * nanoseconds_a_byte));
+}
+
+// How long a chain would queue. It is 0 for a lane that is clear.
+Duration Lanes::wait_on(const Lane& lane, Instant now) const {
+  const std::size_t backlog = lane.backlog.load(relaxed);
+  return std::max(std::max(lane.clear_at.load(relaxed), now) - now,
+                  backlog > unsplit_bytes ? time_for(lane, backlog) : Duration());
+}
+
+void Lanes::book(Lane& lane, std::size_t bytes, std::int64_t priority, Instant now) const {
+  const bool is_busy = wait_on(lane, now) > Duration();
+  lane.laxest.store(is_busy ? std::max(priority, lane.laxest.load(relaxed)) : priority, relaxed);
+  const Instant clear_at = std::max(lane.clear_at.load(relaxed), now) + time_for(lane, bytes);
+  lane.clear_at.store(std::min(clear_at, now + most_booked_trips * round_trip()), relaxed);
+}
+
+// Nothing can pass a byte that a connection has been given, so a chain avoids lanes with less urgent ones.
+// And it fills one lane before the next: the kernel paces each, which leaves the path free for a later chain.
+Lane& Lanes::choose_on_long_path(std::size_t bytes, std::int64_t priority, Instant now) {
+  Lane& main = at(main_lane);
+  Lane* fitting = nullptr;
+  Lane* soonest = nullptr;
+  bool bulk_is_busy = false;
+  bool passes_bulk = false;
+  for (const auto& entry : made()) {
+    Lane* const lane = entry.load();
+    if (lane == nullptr || lane == &main || !lane->connected.load(relaxed)) continue;
+    const Duration wait = wait_on(*lane, now);
+    const bool passes = wait > Duration() && priority < lane->laxest.load(relaxed);
+    bulk_is_busy |= wait > Duration();
+    passes_bulk |= passes;
+    if (fitting == nullptr && !passes && wait <= round_trip() / 4 && !lane->full.load(relaxed))
+      fitting = lane;
+    if (soonest == nullptr || wait < wait_on(*soonest, now)) soonest = lane;
+  }
+
+  // Small chains take the main lane, so it stays short, and takes no part in a lasting flow.
+  const Duration main_wait = wait_on(main, now);
+  const Duration main_time = main_wait + time_for(main, bytes);
+  const bool main_can =
+      main_time <= round_trip() / 2 && !main.full.load(relaxed) && (passes_bulk || !bulk_is_busy);
+  Lane* chosen = &main;
+  if (main_time > time_for(main, bulk_is_busy ? unsplit_bytes : unspread_bytes) &&
+      (!main_can || main_wait > Duration())) {
+    if (fitting != nullptr) {
+      chosen = fitting;
+    } else if (soonest != nullptr && (!main_can || main_wait >= wait_on(*soonest, now))) {
+      chosen = soonest;
+    }
+    note_crowding(fitting != nullptr ? 0 : soonest != nullptr ? crowded / 4 : crowded);
+  }
+  book(*chosen, bytes, priority, now);
+  return *chosen;
 }
 
 }  // namespace troth::rma

@@ -21,7 +21,7 @@ class Lanes {
 
   // For the small chains of one flush.
   Lane& choose_for_small();
-  Lane& choose_for_large(std::int64_t priority);
+  Lane& choose_for_large(std::size_t bytes, std::int64_t priority, Instant now);
   // A lane with no connection, if the others have been behind for long enough. It says so once.
   Lane* take_wanted();
 
@@ -35,7 +35,11 @@ class Lanes {
     return std::span(lanes_).first(made_.load());
   }
   Lane& most_behind();
-  Lane& choose();
+  Lane& choose_on_short_path();
+  Lane& choose_on_long_path(std::size_t bytes, std::int64_t priority, Instant now);
+  [[nodiscard]] Duration time_for(const Lane& lane, std::size_t bytes) const;
+  [[nodiscard]] Duration wait_on(const Lane& lane, Instant now) const;
+  void book(Lane& lane, std::size_t bytes, std::int64_t priority, Instant now) const;
   void note_crowding(std::uint32_t amount);
 
   const Peer peer_;

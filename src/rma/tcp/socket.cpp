@@ -31,6 +31,13 @@ void tune(const Descriptor& socket, const SocketAddress& peer) {
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_bytes, sizeof max_unsent_bytes);
 }
 
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Descriptor::~Descriptor() {
@@ -75,10 +82,10 @@ Descriptor accept_from(int listener, SocketAddress& address) {
   return result;
 }
 
+std::uint64_t pacing_rate(int socket) { return info_of(socket).tcpi_pacing_rate; }
+
 bool is_resending(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = info_of(socket);
   return info.tcpi_retransmits != 0 || info.tcpi_probes != 0;
 }
 

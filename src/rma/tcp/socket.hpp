@@ -41,6 +41,8 @@ std::string host_of(const SocketAddress& address);
 Descriptor dial(const SocketAddress& address);
 Descriptor accept_from(int listener, SocketAddress& address);
 
+// The bytes a second at which the kernel lets the connection send, from what it has measured.
+std::uint64_t pacing_rate(int socket);
 // Whether the kernel has timed out waiting for the other machine's, and has had no answer since.
 bool is_resending(int socket);
 

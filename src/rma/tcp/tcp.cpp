@@ -93,7 +93,8 @@ class TcpDriver final : public Driver {
   void flush(std::span<Port> ports, bool even_held = false) {
     const Instant now = hub_.clock.now();
     for (Port& port : ports) {
-      if (even_held || now >= port.held_until()) agent_.drain(port, [&](const Post& post) { stage(post); });
+      if (even_held || now >= port.held_until())
+        agent_.drain(port, [&](const Post& post) { stage(post, now); });
     }
     if (!staged_.empty()) mail_staged();
     if (hub_.may_have_due(now)) {
@@ -106,13 +107,14 @@ class TcpDriver final : public Driver {
     hub_.tend(now, false, nullptr);
   }
 
-  void stage(const Post& post) {
+  void stage(const Post& post, Instant now) {
     Route& route = routes_[post.to];
     if (route.lanes == nullptr) route.lanes = &hub_.lanes_to(post.to);
     const bool small = post.large_bytes == 0 && post.priority != last_priority;
     if (small && join(route, post)) return;
     if (small && route.small == nullptr) route.small = &batch_for(route.lanes->choose_for_small());
-    Lane* const lane = small ? nullptr : &route.lanes->choose_for_large(post.priority);
+    Lane* const lane =
+        small ? nullptr : &route.lanes->choose_for_large(post.wire_bytes(), post.priority, now);
     Batch& batch = small ? *route.small : batch_for(*lane);
     if (!small) {
       // At once, since the next choice depends on it.

@@ -9,26 +9,62 @@
 namespace troth::rma::test {
 namespace {
 
-TEST(Lanes, OnALongPathLargeChainsLeaveTheMainOneAsSoonAsThereIsAnother) {
-  Lanes lanes(1, 3);
-  lanes.note_round_trip(2ms);
-  lanes.at(main_lane).connected = true;
-  lanes.at(2).backlog = 1 << 20;
-  EXPECT_EQ(&lanes.choose_for_large(5), &lanes.at(main_lane));
-  lanes.at(2).connected = true;
-  EXPECT_EQ(&lanes.choose_for_large(5), &lanes.at(2));
-  lanes.at(1).connected = true;
-  EXPECT_EQ(&lanes.choose_for_large(5), &lanes.at(1));
-  lanes.at(1).backlog = 2 << 20;
-  EXPECT_EQ(&lanes.choose_for_large(5), &lanes.at(2));
-  EXPECT_EQ(&lanes.choose_for_small(), &lanes.at(main_lane));
+// Four lanes over 2 ms, each of which sends 100 kB in 1 ms.
+class FourLanes : public testing::Test {
+ protected:
+  using Choices = std::vector<std::uint32_t>;
+
+  FourLanes() {
+    lanes.note_round_trip(2ms);
+    for (const std::uint32_t index : {0, 1, 2, 3}) lanes.at(index).connected = true;
+    set_rate(100'000'000);
+  }
+  void set_rate(std::uint64_t rate) {
+    for (const std::uint32_t index : {0, 1, 2, 3}) lanes.at(index).rate = rate;
+  }
+  Choices post(std::size_t count, std::size_t bytes, std::int64_t priority = 5) {
+    Choices choices;
+    while (count-- != 0) choices.push_back(lane_of(lanes.choose_for_large(bytes, priority, now).channel));
+    return choices;
+  }
+
+  Lanes lanes{1, 4};
+  Instant now{1h};
+};
+
+TEST_F(FourLanes, ALightBurstSharesTheMainOnesPacket) { EXPECT_EQ(post(10, 2000), Choices(10, main_lane)); }
+
+TEST_F(FourLanes, ALongBurstFillsOneAfterAnotherAndThenKeepsOffTheMainOne) {
+  EXPECT_EQ(post(8, 32'000), Choices(8, main_lane));
+  EXPECT_EQ(post(6, 32'000), (Choices{1, 1, 2, 2, 3, 3}));
+  EXPECT_EQ(std::ranges::count(post(100, 32'000), main_lane), 0);
+  now += 1ms;
+  EXPECT_NE(post(1, 32'000), Choices{main_lane});
+  now += 1s;
+  EXPECT_NE(post(1, 1'000'000), Choices{main_lane});
+}
+
+TEST_F(FourLanes, FasterOnesAreFewer) {
+  set_rate(400'000'000);
+  post(8, 32'000);
+  EXPECT_EQ(post(6, 32'000), Choices(6, 1));
+}
+
+TEST_F(FourLanes, AChainDoesNotFollowALessUrgentOne) {
+  post(7, 32'000, 9);
+  EXPECT_EQ(post(2, 32'000, 9), (Choices{0, 1}));
+  EXPECT_EQ(post(1, 32'000, 5), Choices{2});
+  EXPECT_EQ(post(1, 32'000, 1), Choices{3});
+  post(100, 32'000, 9);
+  now += 3ms;
+  EXPECT_EQ(post(2, 32'000, 0), (Choices{0, 0}));
 }
 
 TEST(Lanes, AChainThatAsksToGoLastTakesTheLongestQueue) {
   Lanes lanes(1, 3);
   for (const std::uint32_t index : {0, 1, 2}) lanes.at(index).connected = true;
   lanes.at(1).backlog = 1 << 20;
-  EXPECT_EQ(&lanes.choose_for_large(last_priority), &lanes.at(1));
+  EXPECT_EQ(&lanes.choose_for_large(10, last_priority, {}), &lanes.at(1));
 }
 
 // As if the thread lost its core just after reading the clock.
