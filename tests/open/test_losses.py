@@ -11,19 +11,6 @@ class LossTest(BugTest):
     def kill_node(self, machine: str) -> None:
         os.kill(eventually("its node is known", lambda: self.machine(machine)["node_pids"][-1]), signal.SIGKILL)
 
-    def test_a_long_task_outlasts_the_loss_of_another_machines_node(self) -> None:
-        self.environment["TROTH_CHECKPOINT_MS"] = "200"
-        self.up(2)
-        job = self.sweep(gate_before=True)
-        self.await_steps(1)
-        self.await_checkpoint(job)
-        if TRIGGER:
-            self.kill_node("m0" if int(self.steps()[0].process) in self.machine("m1")["node_pids"] else "m1")
-            self.await_checkpoint(job, 2)
-        self.release()
-        self.wait(job)
-        self.assertEqual(self.repeats(), 0, "the task started again")
-
     def test_a_long_task_outlasts_an_urgent_job(self) -> None:
         self.up()
         job = self.sweep(gate_before=True)

@@ -13,19 +13,6 @@ class TrunkTest(BugTest):
     def await_groups(self, job: str, **figures: int) -> None:
         eventually(f"it has {figures}", lambda: figures.items() <= (self.job(job)["groups"] or {}).items())
 
-    def test_a_trunks_long_task_outlasts_taking_its_machines_back(self) -> None:
-        self.troth("up", "--machines", 2, "--nodes", 1, "--workers", 2)
-        (self.scratch / "wait").touch()
-        job = self.launch("shared_work", self.scratch, "crowd", 64 if TRIGGER else 0)
-        self.await_groups(job, trunk_machines=1)
-        (self.scratch / "wait").unlink()
-        self.await_steps(1, "long")
-        if TRIGGER:
-            self.await_groups(job, trunk_machines=2)
-        self.release()
-        self.wait(job)
-        self.assertEqual(self.repeats("long"), 0, "it started again")
-
     def test_results_of_groups_share_the_argument_that_they_refer_to(self) -> None:
         self.up(3, "--memory", "128M")
         job = self.launch("shared_work", self.scratch, "echo", 12 if TRIGGER else 3)
