@@ -146,8 +146,13 @@ void Restorer::begin() {
   // Or new tasks would be given ranks, and wait behind these whatever their priorities.
   const auto has_priority = [](const Task* task) { return task->spec.shows_priorities(); };
   if (std::ranges::any_of(loader_.loaded().tasks, has_priority) ||
-      std::ranges::any_of(loader_.loaded().spread_tasks, has_priority))
+      std::ranges::any_of(loader_.loaded().spread_tasks, has_priority)) {
     domain_.peer_loads.note_priority();
+    // All ask for their inputs at once, which fills the links for seconds.
+    if (!domain_.alone())
+      std::ranges::stable_sort(loader_.loaded().tasks, {},
+                               [](const Task* task) { return task->spec.priority; });
+  }
   for (Task* const task : std::exchange(loader_.loaded().tasks, {})) {
     if (task->coroutine != nullptr) {
       context_.resume_replayed(*task);
