@@ -137,7 +137,8 @@ void Attempt::copy_parts() {
   const std::size_t count = batch.mapped().size();
   savings_.erase(savings_.begin(), savings_.lower_bound(epoch));
   const auto on_synced = [this, epoch, count] {
-    if ((savings_[epoch].synced += count) < domains_.size()) return;
+    savings_[epoch].synced += count;
+    if (savings_[epoch].synced < domains_.size()) return;
     audit(Occasion::checkpoint, [this, epoch] {
       savings_[epoch].is_audited = true;
       report_cut(epoch);
