@@ -262,11 +262,7 @@ void CheckpointCopier::begin(const SavedPart& piece) {
   }
 }
 
-void CheckpointCopier::follow(const Signal& signal) {
-  constexpr double most_seconds_between_losses = 60;
-  const double between = signal.seconds_between_losses;
-  state_->pace->hurries = signal.paused || (between > 0 && between < most_seconds_between_losses);
-}
+void CheckpointCopier::follow(const Signal& signal) { state_->pace->hurries = signal.paused; }
 
 void CheckpointCopier::secure(std::vector<SavedPart> parts, Action on_synced,
                               std::function<void(Outcome)> then) {

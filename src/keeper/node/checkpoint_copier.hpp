@@ -50,8 +50,7 @@ class CheckpointCopier {
   // Records the parts, which are of one cut, here and on the partners. Other threads call `on_synced` once
   // they are on this machine's disk, if they get so far, and afterwards `then`.
   void secure(std::vector<SavedPart> parts, Action on_synced, std::function<void(Outcome)> then);
-  // A job that is paused has no use for the network, and one that keeps losing machines needs its cuts more.
-  // So their copies have no pace.
+  // A job that is paused has no use for the network, so its copies need no pace.
   void follow(const Signal& signal);
 
  private:
