@@ -12,7 +12,10 @@ void add_time(CLI::App& command, const std::string& name, Duration& time, const 
       ->check(CLI::Range(0.0, 1e9));
 }
 
-// Only the virtual machines are fitted to measurements; docs/testing.md has them.
+// "ethernet" and "rdma" are assumed, and the rest are fitted to virtual machines. "virtual" follows probes
+// and runs of version 0.1.0, and "noisy" the round trips beside the main job: a median of 2.2 to 2.9 ms, a
+// 90th percentile of 5.7 to 7.2 and a 99th of 15 to 18. "shared" follows the lateness of 32 machines,
+// "tunnelled" the flights of the job's last chain there, and "contended" those on 24 machines of busy hosts.
 void choose_kind(Settings& settings, const std::string& kind) {
   settings.task_overhead = 6us;
   settings.wake_time = 40us;

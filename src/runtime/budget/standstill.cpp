@@ -3,6 +3,9 @@
 namespace troth::runtime {
 namespace {
 
+// Step n comes after 2^n s, and yields a sixteenth of the room above the ceiling. Small values follow the
+// steps, and spawns the first eight. A task that has started or lets a reader run gets two, or twelve at once
+// for a buffer if values can be evicted. All get fifteen after 18 hours, and after 36 one runs regardless.
 constexpr std::chrono::seconds first_wait{2};
 constexpr std::chrono::milliseconds least_gap{1};
 // A look ranks every held task, and may take one part in this many of the time.
