@@ -46,4 +46,4 @@ That takes about 1 s on the slowest, since a job that follows the quiet machines
 | A whole one is not passed over | `pending-cut-ignored` |
 
 One pending cut in five cannot be restored there, and the job must end all the same. The real keeper meets `loss_in_copy`, in `tools/chaos/young_scenarios.py`.
-That is left to campaigns, since on a slow host no cut grows large enough to wait for the thin link.
+Its seeds 1 to 4 passed twice. In three tries, 5 and 6 never saw a cut wait for just the thin link, so the job ended before any fault. We did not find out why, and it is left out of CI.
