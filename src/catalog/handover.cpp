@@ -120,17 +120,16 @@ bool can_vote(const Inventory& other, const Inventory& chosen) {
 }
 
 // Gives `lagging` the state that `newest` has of each key that the entries which it lacks name. Returns false
-// if those cannot be read, or if its log, which has its `end` there, is not the start of the newest.
+// if the newest log lacks those, or if its own, which has its `end` there, is not the start of that.
 bool catch_up(Table& lagging, LogPosition end, const Copy& newest, const Inventory& source, Peers& peers) {
   if (end == source.position) return true;
   // After an election, the logs agree only if its last entry has the same term in both.
   std::set<std::uint64_t> lacking;
   if (end.first != source.position.first) lacking.insert(end.second);
   for (std::uint64_t index = end.second; index < source.position.second;) lacking.insert(++index);
+  const Instant deadline = now() + step_limit + time_to_send(source.bytes);
   const auto entries =
-      peers.ask(source.offer, "entries_at", lacking, now() + step_limit + time_to_send(source.bytes))
-          .value.value_or(json::array())
-          .get<LogEntries>();
+      demand(peers.ask(source.offer, "entries_at", lacking, deadline), source.offer).get<LogEntries>();
   std::set<std::string> keys;
   for (const auto& [index, entry] : entries) {
     lacking.erase(index);

@@ -3,6 +3,7 @@
 import http.client
 import json
 import re
+import shutil
 import ssl
 import struct
 from pathlib import Path
@@ -173,7 +174,18 @@ class WellFormedDamage(ClusterTest):
     def test_even_if_that_log_has_seen_an_election(self) -> None:
         self.assert_laggards_outvote_an_old_page(self.change_leader)
 
-    def assert_laggards_outvote_an_old_page(self, after_backups: Callable[[], None]) -> None:
+    def test_even_if_the_laggards_cannot_be_read_at_first(self) -> None:
+        failing = self.machines[0].dir.with_name("failing-etcd")
+        # A reading has two tries, with the database and without. Each machine is the parent of its own.
+        failing.write_text(f"""#!/bin/sh
+case "$*" in *--force-new-cluster*) mkdir "$0.$PPID.1" || mkdir "$0.$PPID.2" && exit 1;; esac
+exec {shutil.which("etcd")} "$@"
+""")
+        failing.chmod(0o700)
+        self.assert_laggards_outvote_an_old_page(lambda: None, str(failing))
+        self.assertEqual(len(list(failing.parent.glob("failing-etcd.*"))), 4)
+
+    def assert_laggards_outvote_an_old_page(self, after_backups: Callable[[], None], their_etcd: str = "etcd") -> None:
         for key in ("job a", "job b"):
             self.write({key: "x" * 600})
         self.compact("job b")
@@ -191,5 +203,5 @@ class WellFormedDamage(ClusterTest):
         for machine in self.machines[1:]:
             machine.restore_old_disk()
         for machine in self.machines:
-            machine.start("resume")
+            machine.start("resume", etcd="etcd" if machine is self.machines[0] else their_etcd)
         self.assertEqual(self.records(), {"job a": before["job a"], "job c": "last", "job d": "later"})
