@@ -14,4 +14,21 @@ A job ended and wrote its files. The catalog was restored from before that, the 
 Finding marks costs one call for each entry of the folder. So only a job that has had a second attempt or coordinator looks.
 The list gets its own name by the same leased rename as the files, so a late writer cannot put an older one back.
 
+## Machines that see the folder differently
+
+An NFS 3 server marked its files. After a restore its client saw neither marks nor a list, and `wait` exited with 0. The other order was safe, since every writer reads the list.
+
+| Option | Verdict |
+|---|---|
+| A writer that sees no marks names every other file, if another result may have been written | Sound, but not enough by itself. `troth down` and `up` begin a timeline, so at a site with only NFS 3 a user's notes failed `wait`. Three tests showed it. |
+| If `submit` sees no attributes, every machine lists | Chosen, with the first for the other jobs. The submission is the same in every past, so such a list is whole. |
+| Put the mark in the nanoseconds of the file's time, which NFS 3 carries | Not built. `touch` would remove it, and some file systems keep only seconds. |
+
+Another result may have been written once the job has been carried into a new timeline, or a try has begun for another hash. Its record keeps that. A second attempt or coordinator alone does not count.
+So a needless refusal takes a `submit` that saw attributes, a writer that sees none, and one of those two.
+
+A wrong guess: that marks in subfolders went unseen. A result's files cannot have folders.
+
+**Left.** A site's etcd that is restored together with every machine begins no timeline, so a writer that sees no marks then misses the marked files. The list holds only names, so a user's file that takes one is blamed.
+
 `wait` speaks of the moment when the job ended. Whatever changes the folder later is not seen, and that includes a later past which a second restore has undone.

@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <regex>
@@ -257,6 +258,9 @@ Parcel wrap(const JobOptions& options) {
   if (!options.out.empty()) {
     require_writable(options.out);
     submission.out = fs::absolute(options.out);
+    if (::lgetxattr((fs::path(submission.out) / ".").c_str(), "user.troth", nullptr, 0) < 0 &&
+        errno == ENOTSUP)
+      submission.origins["lists_out"] = true;  // see keeper/machine/written_names.hpp
   }
   Names inputs = options.inputs;
   submission.sources = take_sources(inputs);

@@ -203,12 +203,16 @@ Names first_few(Names texts, fmt::format_string<std::size_t> rest) {
   return texts;
 }
 
-std::string list_clashes(const Names& strangers, const Names& spared) {
+std::string list_clashes(const Strangers& strangers, const Names& spared) {
   Names errors = first_few(spared, "{} more files have spare names");
-  if (!strangers.empty()) {
-    errors.push_back(fmt::format("files of an earlier result of the job lie beside this one's: {}",
-                                 fmt::join(first_few(strangers, "and {} more"), ", ")));
-  }
+  const auto add = [&](std::string_view text, const Names& files) {
+    if (files.empty()) return;
+    errors.push_back(fmt::format("{}: {}", text, fmt::join(first_few(files, "and {} more"), ", ")));
+  };
+  add("files of an earlier result of the job lie beside this one's", strangers.known);
+  add("the result's files are written, but without extended attributes it cannot be told whether an earlier "
+      "result of the job wrote these",
+      strangers.possible);
   return fmt::to_string(fmt::join(errors, "\ntroth: "));
 }
 
@@ -239,13 +243,15 @@ Json write_out(Machine& machine, const Json& request) {
     for (const fs::path& other : read_folder(tries)) {
       if (other != staging.drafts) fs::remove_all(other);
     }
-    WrittenNames written(folder, request["life"], staging);
+    WrittenNames written(folder, request["life"], request.at("lists"), staging);
     ResultReader reader(folder, staging);
     read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
     write_emitted_files(order, folder, staging, result);
-    const Names strangers = request.at("may_have_ended") ? written.strangers(result) : Names();
+    const Strangers strangers = request.at("may_have_ended")
+                                    ? written.strangers(result, request.at("others_may_be_marked"))
+                                    : Strangers();
     return {{"written", true}, {"error", list_clashes(strangers, result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,

@@ -23,11 +23,11 @@ bool has_mark(const fs::path& file, const std::string& mark) {
 
 }  // namespace
 
-WrittenNames::WrittenNames(const fs::path& folder, const std::string& life, Staging& staging)
+WrittenNames::WrittenNames(const fs::path& folder, const std::string& life, bool lists, Staging& staging)
     : folder_(folder), list_(folder / plain_name(".troth-" + life + ".names")), staging_(staging) {
   staging.announce = std::bind_front(&WrittenNames::announce, this);
   staging.mark = "user.troth." + life;
-  staging.takes_marks = ::setxattr(staging.drafts.c_str(), staging.mark.c_str(), "", 0, 0) == 0;
+  staging.takes_marks = !lists && ::setxattr(staging.drafts.c_str(), staging.mark.c_str(), "", 0, 0) == 0;
   // Each name ends in a zero, and their hash follows.
   const std::string text = read_if_present(list_).value_or(hash_of_list(""));
   const std::string names = text.substr(0, text.rfind('\0') + 1);
@@ -51,17 +51,18 @@ void WrittenNames::announce(std::span<const fs::path> files) {
   sync_name(list_);
 }
 
-Names WrittenNames::strangers(const Unpacked& result) const {
-  std::set<fs::path> written = listed_;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
-    if (!announced_.contains(entry) && has_mark(entry, staging_.mark)) written.insert(entry);
+Strangers WrittenNames::strangers(const Unpacked& result, bool may_be_marked) const {
+  std::set<fs::path> files(fs::directory_iterator(folder_), fs::directory_iterator{});
+  files.insert(listed_.begin(), listed_.end());  // a client's listing may be stale
+  Strangers found;
+  for (const fs::path& file : files) {
+    if (announced_.contains(file)) continue;
+    const bool is_known = listed_.contains(file) || has_mark(file, staging_.mark);
+    const bool is_possible = !staging_.takes_marks && may_be_marked && file != list_;
+    if ((is_known || is_possible) && fs::is_regular_file(file) && !result.inputs.contains(file))
+      (is_known ? found.known : found.possible).push_back(file);
   }
-  Names files;
-  for (const fs::path& file : written) {
-    if (!announced_.contains(file) && fs::is_regular_file(file) && !result.inputs.contains(file))
-      files.push_back(file);
-  }
-  return files;
+  return found;
 }
 
 }  // namespace troth::keeper

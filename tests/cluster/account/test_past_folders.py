@@ -78,9 +78,46 @@ class FolderTest(PastCase):
         self.assert_monday_is_named()
 
     def lose_past_without_attributes(self) -> None:
-        (self.scratch / "plain").touch()
-        self.environment.update(LD_PRELOAD=str(BIN.parent / "tests/libheld_folder.so"), HELD_FOLDER=str(self.scratch))
+        self.hide_attributes(True)
         self.lose_past("name", b"monday")
+
+    def hide_attributes(self, hidden: bool) -> None:
+        """The first call must come before the keepers start."""
+        self.environment.update(LD_PRELOAD=str(BIN.parent / "tests/libheld_folder.so"), HELD_FOLDER=str(self.scratch))
+        if hidden:
+            (self.scratch / "plain").touch()
+        else:
+            (self.scratch / "plain").unlink(missing_ok=True)
+
+    def assert_names(self, message: bytes, earlier: list[str], doubtful: list[str]) -> None:
+        status, errors = self.end_with(message)
+        self.assertEqual(status, 1, "it has files of two pasts")
+        for words, names in (("beside this one's: ", earlier), ("wrote these: ", doubtful)):
+            listed = errors.partition(words)[2].partition("\n")[0]
+            self.assertEqual(listed, ", ".join(str(self.shared / name) for name in names), errors)
+
+    def test_a_marked_file_is_named_by_a_machine_that_sees_no_marks(self) -> None:
+        self.hide_attributes(False)
+        self.lose_past("name", b"monday")
+        self.hide_attributes(True)
+        self.assert_names(b"friday", [], ["monday", "notes"])
+
+    def test_three_pasts_whose_writers_differ(self) -> None:
+        self.hide_attributes(False)
+        self.lose_past("name", b"monday")
+        self.hide_attributes(True)
+        self.assert_names(b"tuesday", [], ["monday", "notes"])
+        self.hide_attributes(False)
+        self.copy_backup_over()
+        self.assert_names(b"friday", ["monday", "tuesday"], [])
+
+    def test_every_machine_lists_if_submit_saw_no_attributes(self) -> None:
+        self.lose_past_without_attributes()
+        self.hide_attributes(False)
+        self.assert_names(b"tuesday", ["monday"], [])
+        self.hide_attributes(True)
+        self.copy_backup_over()
+        self.assert_names(b"friday", ["monday", "tuesday"], [])
 
     def test_a_file_is_named_where_none_can_be_marked(self) -> None:
         self.lose_past_without_attributes()
@@ -120,3 +157,15 @@ class FolderTest(PastCase):
         self.kill_machines(self.status()["coordinator"])
         self.assertEqual(self.end_with(b"friday")[0], 0)
         self.assertEqual(self.files(), {"friday": b"friday"})
+
+    def test_nor_is_it_to_a_machine_that_sees_no_marks(self) -> None:
+        self.hide_attributes(False)
+        self.up(3)
+        self.shared = self.scratch / "shared"
+        self.shared.mkdir()
+        (self.shared / "notes").write_bytes(b"the user's")
+        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "name")
+        self.troth("hold", "a")
+        self.hide_attributes(True)
+        self.kill_machines(self.status()["coordinator"])
+        self.assertEqual(self.end_with(b"friday")[0], 0)

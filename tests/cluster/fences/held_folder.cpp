@@ -45,10 +45,17 @@ int held_mkdir(const char* path, mode_t mode) __asm__("mkdir");
 int held_rename(const char* from, const char* to) __asm__("rename");
 int held_setxattr(const char* path, const char* name, const void* value, std::size_t size,
                   int flags) __asm__("setxattr");
+long held_lgetxattr(const char* path, const char* name, void* value, std::size_t size) __asm__("lgetxattr");
 
 int held_setxattr(const char* path, const char* name, const void* value, std::size_t size, int flags) {
   if (access(order("plain").c_str(), F_OK) != 0)
     return static_cast<int>(syscall(SYS_setxattr, path, name, value, size, flags));
+  errno = ENOTSUP;
+  return -1;
+}
+
+long held_lgetxattr(const char* path, const char* name, void* value, std::size_t size) {
+  if (access(order("plain").c_str(), F_OK) != 0) return syscall(SYS_lgetxattr, path, name, value, size);
   errno = ENOTSUP;
   return -1;
 }

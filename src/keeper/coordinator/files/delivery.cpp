@@ -58,6 +58,9 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_e
     return leadership_.roster.find(copy.machine)->report.member.address;
   };
   token_ = security::random_hex(8);
+  const bool lists = record_.submission.origins.value("lists_out", false);
+  const bool is_only_result = record_.out_result.empty() || record_.out_result == record_.result.hash;
+  record_.out_result = is_only_result ? record_.result.hash : JobRecord::any_result;
   Json request{{"job", record_.submission.id},
                {"life", record_.life},
                {"folder", record_.submission.out},
@@ -67,6 +70,8 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_e
                {"result", record_.result},
                {"holders", Json::object()},
                {"may_have_ended", may_have_ended},
+               {"lists", lists},
+               {"others_may_be_marked", !lists && !is_only_result},
                {"alone", is_alone_}};
   std::uint64_t bytes = record_.result.bytes;
   for (const KeptFile& segment : record_.segments) {
