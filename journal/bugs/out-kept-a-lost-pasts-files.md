@@ -29,6 +29,8 @@ So a needless refusal takes a `submit` that saw attributes, a writer that sees n
 
 A wrong guess: that marks in subfolders went unseen. A result's files cannot have folders.
 
-**Left.** A site's etcd that is restored together with every machine begins no timeline, so a writer that sees no marks then misses the marked files. The list holds only names, so a user's file that takes one is blamed.
+A site's etcd that is restored together with every machine begins no timeline, so with one they do count.
+
+**Left.** The list holds only names, so a user's file that takes one is blamed.
 
 `wait` speaks of the moment when the job ended. Whatever changes the folder later is not seen, and that includes a later past which a second restore has undone.

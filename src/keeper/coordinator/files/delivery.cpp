@@ -61,6 +61,8 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_e
   const bool lists = record_.submission.origins.value("lists_out", false);
   const bool is_only_result = record_.out_result.empty() || record_.out_result == record_.result.hash;
   record_.out_result = is_only_result ? record_.result.hash : JobRecord::any_result;
+  // A site's etcd that is restored together with every machine begins no timeline.
+  const bool may_have_another = !is_only_result || leadership_.machine.uses_site_etcd();
   Json request{{"job", record_.submission.id},
                {"life", record_.life},
                {"folder", record_.submission.out},
@@ -71,7 +73,7 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_e
                {"holders", Json::object()},
                {"may_have_ended", may_have_ended},
                {"lists", lists},
-               {"others_may_be_marked", !lists && !is_only_result},
+               {"others_may_be_marked", !lists && may_have_another},
                {"alone", is_alone_}};
   std::uint64_t bytes = record_.result.bytes;
   for (const KeptFile& segment : record_.segments) {
