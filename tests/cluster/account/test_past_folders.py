@@ -7,7 +7,31 @@ from harness import BIN, decay, entries, eventually
 from mail.test_mail import PEN_PAL
 
 
-class FolderTest(PastCase):
+class FolderCase(PastCase):
+    def end_with(self, *messages: bytes) -> tuple[int, str]:
+        for turn, contents in enumerate(messages):
+            self.send("a", f"in-{turn}", contents)
+        self.troth("resume", "a")
+        status, _, errors = self.attempt("wait", "--dir", self.dir, "a")
+        return status, errors
+
+    def hide_attributes(self, hidden: bool) -> None:
+        """The first call must come before the keepers start."""
+        self.environment.update(LD_PRELOAD=str(BIN.parent / "tests/libheld_folder.so"), HELD_FOLDER=str(self.scratch))
+        if hidden:
+            (self.scratch / "plain").touch()
+        else:
+            (self.scratch / "plain").unlink(missing_ok=True)
+
+    def assert_names(self, message: bytes, earlier: list[str], doubtful: list[str]) -> None:
+        status, errors = self.end_with(message)
+        self.assertEqual(status, 1, "it has files of two pasts")
+        for words, names in (("beside this one's: ", earlier), ("wrote these: ", doubtful)):
+            listed = errors.partition(words)[2].partition("\n")[0]
+            self.assertEqual(listed, ", ".join(str(self.shared / name) for name in names), errors)
+
+
+class FolderTest(FolderCase):
     def lose_past(self, mode: str, *messages: bytes, machines: int = 1) -> None:
         """Leaves the job held, as it was before it had those messages and was done."""
         self.up(machines)
@@ -20,13 +44,6 @@ class FolderTest(PastCase):
         self.troth("up")
         self.assertEqual(self.end_with(*messages)[0], 0)
         self.copy_backup_over()
-
-    def end_with(self, *messages: bytes) -> tuple[int, str]:
-        for turn, contents in enumerate(messages):
-            self.send("a", f"in-{turn}", contents)
-        self.troth("resume", "a")
-        status, _, errors = self.attempt("wait", "--dir", self.dir, "a")
-        return status, errors
 
     def await_result(self) -> str:
         return eventually("its result is listed", lambda: [
@@ -80,21 +97,6 @@ class FolderTest(PastCase):
     def lose_past_without_attributes(self) -> None:
         self.hide_attributes(True)
         self.lose_past("name", b"monday")
-
-    def hide_attributes(self, hidden: bool) -> None:
-        """The first call must come before the keepers start."""
-        self.environment.update(LD_PRELOAD=str(BIN.parent / "tests/libheld_folder.so"), HELD_FOLDER=str(self.scratch))
-        if hidden:
-            (self.scratch / "plain").touch()
-        else:
-            (self.scratch / "plain").unlink(missing_ok=True)
-
-    def assert_names(self, message: bytes, earlier: list[str], doubtful: list[str]) -> None:
-        status, errors = self.end_with(message)
-        self.assertEqual(status, 1, "it has files of two pasts")
-        for words, names in (("beside this one's: ", earlier), ("wrote these: ", doubtful)):
-            listed = errors.partition(words)[2].partition("\n")[0]
-            self.assertEqual(listed, ", ".join(str(self.shared / name) for name in names), errors)
 
     def test_a_marked_file_is_named_by_a_machine_that_sees_no_marks(self) -> None:
         self.hide_attributes(False)
