@@ -45,5 +45,8 @@ That takes about 1 s on the slowest, since a job that follows the quiet machines
 | A cut is recorded only with its copies | `pending-cut-committed` |
 | A whole one is not passed over | `pending-cut-ignored` |
 
+At first 2,000 seeds could miss the first of these: it shows only if an attempt ends while just one machine has not written its part, and the model wrote almost at once.
+One machine in eight now has a slow disk, as real ones had, and five of the first 200 seeds catch it.
+
 One pending cut in five cannot be restored there, and the job must end all the same. The real keeper meets `loss_in_copy`, in `tools/chaos/young_scenarios.py`.
 Its seeds 1 to 4 passed twice. In three tries, 5 and 6 never saw a cut wait for just the thin link, so the job ended before any fault. We did not find out why, and it is left out of CI.

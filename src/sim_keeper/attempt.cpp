@@ -184,7 +184,7 @@ void Attempt::cut_if_due(const Work& work) {
   for (std::uint32_t position = 0; position < order_.working; ++position) {
     Attempt& each = *peer(position);
     each.begin(
-        dice().up_to(dice().one_in(20) ? 2s : 50ms),
+        dice().up_to(each.has_slow_disk_ ? 8s : (dice().one_in(20) ? 2s : 50ms)),
         [&each, part = Part{checkpoint, position, order_.machines[position], work}] { each.save(part); });
   }
 }

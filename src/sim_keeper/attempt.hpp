@@ -58,6 +58,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool is_over_ = false;
   Layout layout_;
   const bool has_thin_link_ = dice().one_in(3);
+  const bool has_slow_disk_ = dice().one_in(8);  // so a loss may come while only its part is unwritten
   bool is_repairing_ = false;
   std::optional<Part> uncopied_;  // the latest that was left out meanwhile
   std::int64_t epoch_ = 0;        // of the latest cut
