@@ -89,7 +89,7 @@ The pace follows the time that hosts take from the first tier: about 2.9 at 0.12
 | `now_due` | 1.05, 1.05 and 1.02 on three sets at 131,072 unknowns; 1.04 on `medium`; 1.10 on one `tidewell`; 0.99 on 8 machines | It stays. No figure is sure alone, but all five on 32 machines agree. It halves the packets. |
 | Lanes on a long path | 0.99 ± 0.03, in ten runs. `troth-bench stream` ran at 0.97 and 0.80 of its rate, on two pairs. | Their rule goes. |
 
-That rule booked each lane by its measured rate and its priorities. Now bulk gets more lanes by the rule of short paths, and keeps off the main one. `stream` ran at 1.21, 1.00 and 0.79 of its old rate, on three pairs.
+[The rule was later restored,](late-fetches-and-queues.md#packets) since it saves packets. It booked each lane by its measured rate and its priorities. Now bulk gets more lanes by the rule of short paths, and keeps off the main one. `stream` ran at 1.21, 1.00 and 0.79 of its old rate, on three pairs.
 
 ## Eight machines
 
