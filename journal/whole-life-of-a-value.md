@@ -88,3 +88,5 @@ Up to 17 domains still have no relays, since 16 readers of one round would pay t
 ## Still open
 
 A relay with no room sends its children to its parent, and an evicted copy is sent again. So under a tight budget there is no bound.
+
+**The bound did not hold on real machines.** In one `tidewell` at e4e24fa7, with one attempt, a home sent 20 copies and served 157 operations. It is untraced. A victim's loans to thieves came at the same time, and are the first suspect.
