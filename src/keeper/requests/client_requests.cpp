@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "control/checks.hpp"
 #include "dashboard/site.hpp"
 #include "folder/own_folder.hpp"
 #include "folder/succession.hpp"
