@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::chrono::seconds longest_thread_rest{3};  // an idle keeper's calls come more often than that
 constexpr std::size_t most_resting_threads = 16;
+// Until a thread ends, malloc keeps small blocks for it, and each of those keeps a page.
+constexpr int most_turns = 16;
 
 struct RestingThread {
   Action work;
@@ -31,10 +33,11 @@ RestingThreads& resting_threads() {
 
 void work_and_rest(Action first) {
   RestingThreads& all = resting_threads();
+  int turns = 0;
   for (RestingThread self{std::exchange(first, nullptr)}; self.work;) {
     run_logged(std::exchange(self.work, nullptr));
     std::unique_lock lock(all.mutex);
-    if (all.threads.size() == most_resting_threads) return;
+    if (++turns == most_turns || all.threads.size() == most_resting_threads) return;
     all.threads.push_back(&self);
     self.given.wait_for(lock, longest_thread_rest, [&] { return self.work != nullptr; });
     std::erase(all.threads, &self);
