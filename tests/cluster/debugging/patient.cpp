@@ -134,7 +134,13 @@ int greet(int node) {
   return 1;
 }
 
-troth::buffer<char> pass_on(const troth::buffer<char>& bytes) { return bytes; }
+// The same buffer would cross to each machine only once.
+troth::buffer<char> pass_on(const troth::buffer<char>& bytes) {
+  troth::buffer<char> copy(bytes.size());
+  std::copy_n(bytes.data(), bytes.size(), copy.mutable_data());
+  return copy;
+}
+
 int size_of(const troth::buffer<char>& bytes) { return static_cast<int>(bytes.size()); }
 
 future<int> ship(int hops) {

@@ -296,7 +296,8 @@ class ReportTest(PatientTest):
         self.assertIn("beside tasks of nap that could not move", report["advice"])
 
     def test_moving_large_values_is_network_time(self) -> None:
-        report = self.report_of("ship", 300)  # long enough for its idleness to be sampled
+        report = self.report_of("ship", 100)
+        self.assertGreater(report["network_bytes"], 99 << 24)
         self.assertGreater(report["network_seconds"], report["work_seconds"])
 
 
