@@ -21,25 +21,37 @@ class QueueTest(ClusterTest):
         context.check_hostname = False
         context.load_verify_locations(self.dir / "credentials/authority.pem")
         context.load_cert_chain(self.dir / "credentials/member.pem", self.dir / "credentials/member.key")
-        host, port = self.machine(self.status()["coordinator"])["address"].split(":")
+        first_address = self.machine(self.status()["coordinator"])["address"]
         summary = self.job(job)
         program = {"hash": summary["input_copies"][0]["path"][-32:], "bytes": SCRIPTED_NODE.stat().st_size}
         command = [*summary["command"][:3], *extra]
 
-        def submit(share: list[str]) -> Any:
+        def submit_at(address: str, share: list[str]) -> Any:
+            """Takes each accepted name out of `share`, and stops at any other answer."""
             reply = {}
+            host, port = address.split(":")
             link = context.wrap_socket(socket.create_connection((host, int(port))))
             with link, link.makefile("rb") as stream:
-                for name in share:
-                    submission = {"id": name, "command": command, "program": program, "machines": 1}
+                while share:
+                    submission = {"id": share[0], "command": command, "program": program, "machines": 1}
                     body = json.dumps({"type": "submit", "format": PROTOCOL, "submission": submission}).encode()
-                    reply = {}
-                    while reply.get("state") in (None, "submitting"):
-                        if "working" not in reply:
-                            link.sendall(struct.pack(">I", len(body)) + body)
-                        reply = read_frame(stream)
-                        if "refused" in reply:
-                            return reply
+                    if "working" not in reply:
+                        link.sendall(struct.pack(">I", len(body)) + body)
+                    reply = read_frame(stream)
+                    if "working" in reply or reply.get("state") == "submitting":
+                        continue
+                    if "state" not in reply:
+                        break
+                    del share[0]
+            return reply
+
+        def submit(share: list[str]) -> Any:
+            """A host that stalls may elect another coordinator meanwhile."""
+            reply = submit_at(first_address, share)
+            while share and "refused" not in reply:
+                self.assertNotIn("missing", reply)
+                coordinator = eventually("there is a coordinator", lambda: self.status()["coordinator"])
+                reply = submit_at(self.machine(coordinator)["address"], share)
             return reply
 
         with ThreadPoolExecutor(8) as clients:
