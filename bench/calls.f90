@@ -1,4 +1,4 @@
-! calls.cpp through the Fortran module. docs/c-and-fortran.md says how to build it. It checks every answer.
+! calls.cpp through the Fortran module. docs/programs/c-and-fortran.md says how to build it. It checks every answer.
 module timed
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use troth

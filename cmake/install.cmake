@@ -15,6 +15,10 @@ install(DIRECTORY include/troth TYPE INCLUDE)
 install(DIRECTORY apps/hmatrix TYPE INCLUDE FILES_MATCHING PATTERN *.hpp)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC)
+foreach(app bem hlu hmatrix)
+  install(FILES apps/${app}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR}/apps/${app})
+endforeach()
+install(FILES apps/bem/blocks.svg DESTINATION ${CMAKE_INSTALL_DOCDIR}/apps/bem)
 
 # libbacktrace lies among the files of one version of GCC, which a user of this installation may not have.
 if(TROTH_BACKTRACES)

@@ -27,7 +27,7 @@ struct Options {
   double sound_speed = 1500;
   double max_quadrature_error = 0.1;
   // Patches are 1.3 times as fast on one machine and several times on many, so choose them for a large open
-  // surface. They are not the default because they may not converge. See journal/bem-on-a-cluster.md.
+  // surface. They are not the default because they may not converge. See journal/solver/bem-on-a-cluster.md.
   Method method = Method::hlu;
   hmatrix::Settings settings;
   std::uint32_t patch_size = 8192;

@@ -1,4 +1,4 @@
-// troth-hlu-sim: the main job on the real runtime and a simulated cluster. See docs/testing.md.
+// troth-hlu-sim: the main job on the real runtime and a simulated cluster. See docs/internals/testing.md.
 
 #include <fstream>
 

@@ -1,4 +1,4 @@
-"""Draws the plots of journal/earlier-scaling.md from curves.json. Usage: plot.py FOLDER
+"""Draws the plots of journal/scale/earlier-scaling.md from curves.json. Usage: plot.py FOLDER
 
 Both axes are logarithmic. A projected series is dashed, with hollow points.
 """

@@ -1,5 +1,5 @@
 // An order of tasks that runs those with the same inputs back to back. To try it, use it as the priority in
-// hmatrix::Hints::of for a job of one system. journal/bem-memory-traffic.md says why it is not used.
+// hmatrix::Hints::of for a job of one system. journal/solver/bem-memory-traffic.md says why it is not used.
 #pragma once
 
 #include "hmatrix/hints.hpp"

@@ -1,6 +1,6 @@
 """account.py MACHINES WORKERS TRIAL ARGUMENT...: where the core-seconds of one troth-hlu job go.
 
-Run it in a checkout that has trials.patch. See journal/cost-of-eight-machines.md.
+Run it in a checkout that has trials.patch. See journal/main-job/cost-of-eight-machines.md.
 """
 
 import json

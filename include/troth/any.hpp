@@ -1,4 +1,4 @@
-// A value whose type only its maker knows. See "A value of any type" in docs/api.md.
+// A value whose type only its maker knows. See "A value of any type" in docs/programs/api.md.
 #pragma once
 
 #include "troth/detail/parameter.hpp"

@@ -1,4 +1,4 @@
-// Calling tasks from an ordinary program. See docs/driver.md.
+// Calling tasks from an ordinary program. See docs/programs/driver.md.
 #pragma once
 
 #include "troth/detail/driver_calls.hpp"

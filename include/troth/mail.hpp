@@ -1,4 +1,4 @@
-// What enters a job while it runs, and what leaves it. See docs/messages.md.
+// What enters a job while it runs, and what leaves it. See docs/programs/messages.md.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-! Troth for Fortran: troth.h, with arrays of any rank. See docs/c-and-fortran.md.
+! Troth for Fortran: troth.h, with arrays of any rank. See docs/programs/c-and-fortran.md.
 ! It is compiled with the program, since a module's file is good only for the compiler that made it.
 !
 ! Outside a task, a call that fails stops the program unless it is given `stat`.

@@ -1,4 +1,4 @@
-/* Troth for C: tasks as functions over arrays. See docs/c-and-fortran.md.
+/* Troth for C: tasks as functions over arrays. See docs/programs/c-and-fortran.md.
  *
  * A call that fails returns -1 or NULL, and troth_error() says why. In a task, the first such error also
  * becomes the task's result, whatever the function does afterwards. */

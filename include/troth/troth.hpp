@@ -1,4 +1,4 @@
-// Troth: tasks joined by set-once promises, on one machine or thousands. See docs/api.md.
+// Troth: tasks joined by set-once promises, on one machine or thousands. See docs/programs/api.md.
 #pragma once
 
 #include "troth/buffer.hpp"

@@ -1,4 +1,4 @@
-// The hook that makes any class a value. See "Your own types" in docs/api.md.
+// The hook that makes any class a value. See "Your own types" in docs/programs/api.md.
 #pragma once
 
 #include <concepts>

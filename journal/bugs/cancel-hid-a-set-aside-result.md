@@ -9,7 +9,7 @@
 
 ## Still open
 
-A model testing this fix found two more, each while such a job waits for room. Neither loses a file. The first is [mended](../stopped-folders.md), and the test of the second is in tests/open/test_remade_results.py.
+A model testing this fix found two more, each while such a job waits for room. Neither loses a file. The first is [mended](../storage/stopped-folders.md), and the test of the second is in tests/open/test_remade_results.py.
 
 | Shows as | Cause |
 |---|---|

@@ -4,7 +4,7 @@
 
 **Cause.** Only a node could tell a damaged checkpoint file, as it loaded it. `forget` looked at no checkpoint.
 
-**Fix.** A part's index has the hash of each file. A file is checked before it is given to another machine, and dropped if it is damaged. The copies that stay are read when a holder leaves or dies, and a trunk's every six hours. Each part is a row in [the account](../one-account.md).
+**Fix.** A part's index has the hash of each file. A file is checked before it is given to another machine, and dropped if it is damaged. The copies that stay are read when a holder leaves or dies, and a trunk's every six hours. Each part is a row in [the account](../storage/one-account.md).
 
 **Tests.** `test_a_damaged_copy_is_replaced_before_the_sound_one_retires` and `LossTest.test_forget`.
 

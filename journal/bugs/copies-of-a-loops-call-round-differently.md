@@ -10,6 +10,6 @@
 
 **Test.** `same_bits`, in tests/programs/bits, which builds its loops under Clang and GCC with three sets of flags. All six builds fail without the fixes.
 
-**Cost.** Two calls for each term. [Loops](../loops.md#one-copy-of-each-call) has the figures.
+**Cost.** Two calls for each term. [Loops](../tasks/loops.md#one-copy-of-each-call) has the figures.
 
 Inlining only under strict arithmetic was rejected. No macro shows a pragma or most single options, and strict arithmetic does not fix which NaN an addition returns.

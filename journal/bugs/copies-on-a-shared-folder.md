@@ -15,5 +15,5 @@
 - **Test:** `test_a_disk_that_the_hosts_share_is_refused_too`.
 - **Cost:** A new cluster that is to rely on a shared disk must have its `DIR` there.
 - **Weighed:** Choosing holders by file system helps only if some hosts have another at that path. Where all share it, no choice of holders does.
-- **Left** until [the test of two disks](../two-disks.md): A cluster that is already there goes on as it is. So does `troth run` with no `--dir`, or under Slurm, where e7665cb documents a shared `--disk` as the way to resume. It gives the result to the user at once.
+- **Left** until [the test of two disks](../storage/two-disks.md): A cluster that is already there goes on as it is. So does `troth run` with no `--dir`, or under Slurm, where e7665cb documents a shared `--disk` as the way to resume. It gives the result to the user at once.
   `copies_share_file_system` shows these. To refuse them too would stop a site that has only that file system.

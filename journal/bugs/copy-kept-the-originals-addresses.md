@@ -15,5 +15,5 @@
 - **Rejected.** A new id for the copy would close every way at once. But holders that are restored on new hosts look the same, and would lock out the machines that stayed.
   A change of address alone is no sign either: an absent founder must still be called after the others' addresses have changed.
 - **Cost.** If a whole cluster is restored on new hosts, a machine that stays behind and is off at the time needs `--join`. With a disk from when it was alone, it is not told otherwise.
-- **Left** until [copies got ids of their own](../copied-folders.md). A machine that is new in the copy has no note. So it can greet a machine that was neither copied nor forgotten.
+- **Left** until [copies got ids of their own](../storage/copied-folders.md). A machine that is new in the copy has no note. So it can greet a machine that was neither copied nor forgotten.
   A copy that was first started by an earlier version, or at the original's very addresses, has no note.

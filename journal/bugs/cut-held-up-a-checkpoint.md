@@ -1,6 +1,6 @@
 # A cut between two machines held up a checkpoint for 30 s
 
-- **Found by** the authors of [detours](../transport-detours.md).
+- **Found by** the authors of [detours](../transport/transport-detours.md).
 - **Showed as** no commit for 30 s, which is longer than any final cut may take.
 - **Cause.** A copy waits that long for a busy disk, and could not tell one from a broken path.
 - **Fix.** The kernel probes such a connection each second. After 5 s with no acknowledgement, the copy goes to the next partner.

@@ -1,6 +1,6 @@
 # A stopped dashboard's port could be taken, and its token used
 
-Both fixes below were replaced by [TLS](../dashboard-tls.md).
+Both fixes below were replaced by [TLS](../security/dashboard-tls.md).
 
 - **Found by:** the project's own manual, which admitted it.
 - **How it showed:** Another account listened on the port, was sent the token by Prometheus, and could later see jobs' arguments with it.
@@ -19,7 +19,7 @@ Both fixes below were replaced by [TLS](../dashboard-tls.md).
 - **Test:** `test_a_listener_on_a_stopped_dashboards_port_is_not_sent_the_token_and_is_not_believed` in tests/dashboard/test_page.py.
 - **Weighed:** The token cannot be the key, since Prometheus hands it to the impostor. A key that dies with the process would stop every page at each restart.
 - **Cost:** A page must be reloaded if its dashboard restarts with other credentials. Through plain HTTP at a name other than localhost, browsers do not sign, and the page works as before.
-- **Left:** Prometheus checks nothing in plain HTTP, and a page that is loaded from the impostor is the impostor's own script. No code of Troth runs in either, so only TLS can help, which [a keeper](scraper-could-run-programs.md) has. The dashboard [now has it too](../dashboard-tls.md).
+- **Left:** Prometheus checks nothing in plain HTTP, and a page that is loaded from the impostor is the impostor's own script. No code of Troth runs in either, so only TLS can help, which [a keeper](scraper-could-run-programs.md) has. The dashboard [now has it too](../security/dashboard-tls.md).
 - **Reworked:** A model reviewing this saw a proxy's unsigned 502 reported as another server. An unsigned 5xx now counts as no answer. See `test_a_proxys_error_is_not_taken_for_another_server`.
 
 ## An accepted warning gave away a lasting token

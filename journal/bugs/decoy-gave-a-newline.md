@@ -2,7 +2,7 @@
 
 - **Found by** a model testing the clients.
 - **Showed as** that byte in whatever the task wrote before its job failed.
-- **Cause.** The [decoy](../standard-input.md) held one newline, so that a program which first asks for the size would go on to read, and leave a mark.
+- **Cause.** The [decoy](../interfaces/standard-input.md) held one newline, so that a program which first asks for the size would go on to read, and leave a mark.
 - **Fix.** For a file of up to 64 KiB, the decoy is a whole copy and stands where `main` had got to. For `/dev/null` it is empty. For a larger file, a pipe or a terminal it stands past its end, so a read gets nothing. A lease holds up any `open` of `/dev/stdin`, which counts as a read.
   A task's seek or `pread` ends up past its zeros, and `mmap` fails and counts as a read.
 - **Test.** `DecoyTest` in tests/clients/test_open_input.py.

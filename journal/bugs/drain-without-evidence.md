@@ -10,7 +10,7 @@
 | The catalog stalled as a job ended | Until the write returned, no list had the result's holders |
 | The one that stays had an empty disk | Its name in the record counted as a copy |
 
-**Fix.** Drains read [the account](../one-account.md). A copy is needed from when it is made, and counts once it is confirmed and recorded. Machines that are down count among those that will remain, unless they left with notice, which the board passes on to the next coordinator.
+**Fix.** Drains read [the account](../storage/one-account.md). A copy is needed from when it is made, and counts once it is confirmed and recorded. Machines that are down count among those that will remain, unless they left with notice, which the board passes on to the next coordinator.
 `forget` had the same mistake: a holder that was down counted as a copy.
 
 **Tests.** `EvidenceTest`, `test_forget_must_be_forced_to_strand_a_result` and `test_table.py`.

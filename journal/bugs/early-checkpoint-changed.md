@@ -5,4 +5,4 @@
 - **Cause.** Those indexes have no hashes, so `CheckpointStore::check` passes any file of the right size. Only a restore notices the damage.
 - **Open.** Resuming and holding the job again gives it hashes for the files that it then saves.
 - **Weighed.** Condemning such a file for being younger than its index would destroy both copies after a plain `cp -r`, or a move to another `--checkpoint-dir`.
-- **Gone.** No job resumes from an earlier release's checkpoint any more; see [one protocol](../one-protocol.md).
+- **Gone.** No job resumes from an earlier release's checkpoint any more; see [one protocol](../storage/one-protocol.md).

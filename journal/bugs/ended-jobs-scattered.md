@@ -13,7 +13,7 @@ The test and its limit are as they were.
 
 ## Again, once threads were reused
 
-The test failed at 2.4 MB after keepers had begun to [reuse their threads](../ci.md). malloc keeps small freed blocks for each thread until that ends, and each such block keeps a page.
+The test failed at 2.4 MB after keepers had begun to [reuse their threads](../testing/ci.md). malloc keeps small freed blocks for each thread until that ends, and each such block keeps a page.
 
 | From the 30th job to the 95th, side by side on a busy host | Growth, KiB |
 |---|---|

@@ -18,4 +18,4 @@ Asking that its process had served: a model reviewing the fix restarted the hold
 
 **Test.** `tests/catalog/test_moving.py`, `test_an_override_on_a_machine_that_fell_behind_does_not_undo_the_others_writes` and `test_a_forgotten_machine_that_had_reached_a_later_era_displaces_nothing`.
 
-**Cost.** `forget` on a stalled cluster takes about a second more. Two fields are added to the layout, which older versions ignore. What the stale side accepted meanwhile is dropped: see [the catalog's limits](../catalog-limits.md).
+**Cost.** `forget` on a stalled cluster takes about a second more. Two fields are added to the layout, which older versions ignore. What the stale side accepted meanwhile is dropped: see [the catalog's limits](../storage/catalog-limits.md).

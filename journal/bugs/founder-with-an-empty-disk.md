@@ -11,7 +11,7 @@ The catalog's holders greet the last machine that held it alone ten times a seco
 
 That missed [a founder that was forgotten, or that the coordinator's `--join` does not name](forgotten-founder.md).
 
-**What is left.** If every other machine is off or cut off at that moment, no disk or message can tell the machine that it is not alone. See [the catalog's limits](../catalog-limits.md).
+**What is left.** If every other machine is off or cut off at that moment, no disk or message can tell the machine that it is not alone. See [the catalog's limits](../storage/catalog-limits.md).
 
 **Tests.** `tests/keepers/test_founding.py`, `test_the_founder_rejoins_with_an_empty_disk_and_its_first_command`; `tests/catalog/test_moving.py`, `test_a_disk_from_when_it_was_alone_is_called_back`.
 

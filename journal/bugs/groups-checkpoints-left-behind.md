@@ -8,7 +8,7 @@
 - When all had notice, keepers stopped as soon as the trunk had.
 - A group of several machines kept every copy on those, even in one rack.
 
-**Fix.** A `GroupShelter` asks the machines outside the crew what they have, keeps two copies of each part on machines that stay, and enters them in [the account](../one-account.md). A new dispatcher asks it before it plans, and so does a machine whose holders give no part. The copies go once the dispatcher has no use for them.
+**Fix.** A `GroupShelter` asks the machines outside the crew what they have, keeps two copies of each part on machines that stay, and enters them in [the account](../storage/one-account.md). A new dispatcher asks it before it plans, and so does a machine whose holders give no part. The copies go once the dispatcher has no use for them.
 A cluster that stops waits for its crews. A group within one failure domain gets partners in another.
 
 **Tests.** `GroupTest` and `test_table.py`.

@@ -8,5 +8,5 @@
   The coordinator now judges a mark in one request, where the machine had listed every message.
 - **Cost.** A part has one more field, which earlier releases ignore. Parts that they saved have none, and are trusted as before. The coordinator keeps up to about 100 bytes more for each letter.
   A mark covers the earlier files of other groups too, so after a restore a group may begin again although its own are there.
-- **Since replaced** by [timelines](../timelines.md).
+- **Since replaced** by [timelines](../reports/timelines.md).
 - **Test.** `test_a_group_does_not_go_on_from_an_emit_that_the_catalog_has_lost` and `test_a_group_emits_nothing_from_a_message_that_the_catalog_has_lost`, in `fences_lost_mail`.

@@ -1,6 +1,6 @@
 # A held job's checkpoint stayed at one copy, while the account counted two
 
-- **Found by** a model comparing what repair and the scrubber look at with [the account](../one-account.md).
+- **Found by** a model comparing what repair and the scrubber look at with [the account](../storage/one-account.md).
 - **Showed as** no second copy 90 s after one holder's was deleted or written over. The other holder's death would then have cost all the work.
 - **Cause.** The scrubber knows only `kept/`. Holders of checkpoints were asked only when a machine came or went. A trunk's were also read every six hours, and a group's never.
 - **Fix.** The coordinator visits the jobs that rest, one at a time, and asks each holder for the parts that the account counts there. The holder reads any file that is younger than its index. A missing part sets off the usual repair. Groups' copies are now read every six hours too.

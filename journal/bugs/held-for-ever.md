@@ -28,7 +28,7 @@ The test of credit beside a poll went with it.
 
 **Cost.** A slow task beside a blocked loop has 14/16 of that room left, and less beside small values. If a gather passes its inputs on to what also waits for the slow task, that task has only what is left.
 
-**Left** until [eviction](../eviction.md). Other live data of large values still stops near 3/4 while a task polls, for 18 hours: whoever gathers it. That test is in tests/cluster/eviction/test_eviction.py.
+**Left** until [eviction](../memory/eviction.md). Other live data of large values still stops near 3/4 while a task polls, for 18 hours: whoever gathers it. That test is in tests/cluster/eviction/test_eviction.py.
 No wait is right for it. Take two programs that fill 58 of 64 MiB beside a task that sleeps. In one, that task polls for the filling's end. In the other it wakes after a time T and needs 14 MiB for a moment, before the 58 can be freed.
 The runtime sees the same of both until T, so if it yields after any time it fails the second with a longer T. Only taking the room back would serve both, by moving values to the disk.
 A task whose size is predicted to be far more than is free waits for the last step.

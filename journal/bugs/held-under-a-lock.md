@@ -20,4 +20,4 @@ A plain time limit cannot tell this from a consumer that takes long. A slow one 
 
 **Cost.** A blocked task reads files in `/proc` for each busy thread of its node at each look. A task in this state stalls for 0.4 s once, and for as long as any other task of the job runs.
 
-**Left** until [eviction](../eviction.md): a loop that spawns under the lock too never calls the runtime without it. It takes the lock back before a waiter wakes, and fills the budget.
+**Left** until [eviction](../memory/eviction.md): a loop that spawns under the lock too never calls the runtime without it. It takes the lock back before a waiter wakes, and fills the budget.

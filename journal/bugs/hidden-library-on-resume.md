@@ -12,4 +12,4 @@
 | Record those namesakes at each checkpoint | One that is installed between the opening and the checkpoint would pass |
 | Search as the loader does | It would have to repeat the cache, `glibc-hwcaps`, `$ORIGIN` and the order of `RPATH` |
 
-A search that the program makes itself [has its own notes](../files-on-resume.md). `dlopen` is not seen in a program that is wholly static, or under a sanitizer.
+A search that the program makes itself [has its own notes](../interfaces/files-on-resume.md). `dlopen` is not seen in a program that is wholly static, or under a sanitizer.

@@ -13,4 +13,4 @@
 - **Test.** `test_a_killed_commands_drafts_go_at_the_next_and_a_live_ones_stay`.
 - **Weighed.** A lock would speak for other hosts too, but needs a descriptor for each draft, and a result may have more files than that. Age is no evidence.
 - **Cost.** Each command lists a folder once before it writes there.
-- **Left.** Drafts stay until a command of the same host and container writes there. So does the hidden folder of a program that was run directly, as docs/api.md says.
+- **Left.** Drafts stay until a command of the same host and container writes there. So does the hidden folder of a program that was run directly, as docs/programs/api.md says.

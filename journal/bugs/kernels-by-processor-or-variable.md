@@ -6,7 +6,7 @@
 
 **Cause.** Neither was part of the words by which machines are compared.
 
-**Fix.** Both are now; [comparing machines](../comparing-machines.md) has the options and the cost.
+**Fix.** Both are now; [comparing machines](../placement/comparing-machines.md) has the options and the cost.
 
 **Test.** `test_processors_are_compared_only_where_the_code_depends_on_them` in tests/process/test_process.py. The variables are in tests/launching/test_plugins.py.
 
@@ -27,5 +27,5 @@ It also lost a job whose logger read `COLORTERM` to a restart from another termi
 
 **Weighed.** Link order does not mark where a static library begins, since sections are sorted by kind. Giving every node the first machine's value would change a program's settings in silence.
 
-**Left** until [the environment was recorded](../recorded-environment.md). A search of `environ` is plain reads of memory, which nothing can observe. Comparing whole environments would refuse nearly every cluster.
+**Left** until [the environment was recorded](../interfaces/recorded-environment.md). A search of `environ` is plain reads of memory, which nothing can observe. Comparing whole environments would refuse nearly every cluster.
 A guard page under the strings would show a search, but not which name it sought, and the C library's own searches would touch it too. Seeking each name in the program's bytes would miss one that is built, and refuse jobs for a common word.

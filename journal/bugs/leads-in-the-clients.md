@@ -13,7 +13,7 @@ Models testing the clients noted these without a script. Each was judged by read
 | `up --copy` there says that it is no new copy | It has no keepers' folders to make a cluster of |
 | A folder that cannot be synced is an error | Nothing in it could be called durable |
 | A child that has left its process group waits for ever on an input that was not sent | An end would be made up |
-| Checkpoints from before `--resume` are not taken over | They have no name, and were matched by a [watcher that gave wrong answers](../resuming-by-name.md). The old command is refused, so no work is repeated in silence. |
+| Checkpoints from before `--resume` are not taken over | They have no name, and were matched by a [watcher that gave wrong answers](../interfaces/resuming-by-name.md). The old command is refused, so no work is repeated in silence. |
 | `--resume` with `--out` inside a `--shared-input` folder is refused | Its files are then new inputs, which the refusal names |
 | The StarPU benchmark's ranks have no authentication | MPICH's own sockets have none, so a key at the meeting point would protect nothing. No part of Troth listens there. |
 

@@ -1,6 +1,6 @@
 # A task that waited for its own worker's coroutine hung in silence
 
-**Found by** the model that [kept coroutines on their workers](../coroutines-keep-their-worker.md).
+**Found by** the model that [kept coroutines on their workers](../tasks/coroutines-keep-their-worker.md).
 
 **How it showed.** A coroutine held a semaphore across an await, and its worker's next task waited for that.
 

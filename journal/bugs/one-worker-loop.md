@@ -1,6 +1,6 @@
 # A loop that makes more than the budget fails on a node of one worker
 
-**Mended by [eviction](../eviction.md).** The tests, for plain consumers and for coroutines, are in tests/cluster/eviction/test_eviction.py.
+**Mended by [eviction](../memory/eviction.md).** The tests, for plain consumers and for coroutines, are in tests/cluster/eviction/test_eviction.py.
 
 **Found by** the models that built the budget.
 

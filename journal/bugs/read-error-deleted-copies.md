@@ -6,7 +6,7 @@
 - **Cause:** Errors were taken for damage or absence, and what was damaged was deleted with no replacement in hand.
 - **Fix:** Only ENOENT is absence. A kept file in doubt is reported, read again now and then, and stays until a synced and checked
   copy takes its name. A machine that cannot read its copy refuses, and does not say that it has none. See [the list of
-  deletions](../deletions-machine.md).
+  deletions](../storage/deletions-machine.md).
 - **Test:** tests/attempts/blob_store_test.cpp and checkpoint_store_test.cpp; tests/launching/test_slurm.py,
   `test_a_checkpoint_that_cannot_be_read_stays`.
 - **Cost:** A job whose inputs cannot be read on any machine waits where it failed. A damaged file takes room until it is

@@ -22,5 +22,5 @@
 
 **Cost.** A pipeline whose stages each have a large second input of their own is followed for one stage only, as at e7665cb. [stages-taken-for-joins](stages-taken-for-joins.md) narrowed that.
 
-**Left** until [eviction](../eviction.md). Several workers fill 3/4 of the budget with partial sums from all over the tree, and the last quarter may hold fewer terms than the tree has levels.
+**Left** until [eviction](../memory/eviction.md). Several workers fill 3/4 of the budget with partial sums from all over the tree, and the last quarter may hold fewer terms than the tree has levels.
 With terms of a 26th of the budget, one machine of eight workers fails 12 of 12 on the simulator, as at e7665cb. The one seed above is of this kind too.

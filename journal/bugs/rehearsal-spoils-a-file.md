@@ -8,7 +8,7 @@ Yet a stuck task held its job for ever in a replay, in a narrow trunk, with no c
 **Cause.** To tell a stuck task from a long one, another machine rehearsed it. A group that lagged was raced. Only what a task does through Troth could be muted.
 
 **Fix.** Both are deleted. A task whose thread shows no progress is stopped before it starts again, and a group that lags moves by a final cut. A group also waits until its old machines have stopped it.
-[Long and stuck tasks](../long-and-stuck-tasks.md#a-task-that-is-stuck) has the design.
+[Long and stuck tasks](../tasks/long-and-stuck-tasks.md#a-task-that-is-stuck) has the design.
 
 **Test.** tests/cluster/stuck, and `GroupPlan.NoGroupRunsTwiceAtOnceBesideASlowMachine`.
 

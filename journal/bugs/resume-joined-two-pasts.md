@@ -4,7 +4,7 @@ A model checking a record of requests found five ways. Each has a test in tests/
 
 | Showed as | Cause | Fix |
 |---|---|---|
-| Files from an old library and a new one, after a kill before the first checkpoint | Only a checkpoint said what code had run | The emitters' identity is left beside the envelopes, and opened libraries are among the [notes on files](../files-on-resume.md) |
+| Files from an old library and a new one, after a kill before the first checkpoint | Only a checkpoint said what code had run | The emitters' identity is left beside the envelopes, and opened libraries are among the [notes on files](../interfaces/files-on-resume.md) |
 | On another kind of processor, every resume failed with "has other bytes already" | It started from its root, but kept the emitted files | `run` starts it again with only its messages, and says so |
 | One run's checkpoint with another's message, after a lock had lingered | Letters were taken from every run, and the checkpoint from any | The latest run stands, and an earlier one counts only if its letters and identity agree |
 | An emitted file was missing, with status 0 | Only a damaged envelope was noticed, and not one that had gone | A list of their names is kept beside them. A lost message sends the job to its root too, since other bytes may now be sent. |

@@ -4,7 +4,7 @@
 - **Showed as** exit status 0 after a change to a file that only a script, a tool, a library's constructor or a wholly static program had read.
   So it did for a file that had been missing, was large and kept its size and time, began as ELF files do, had been touched during the run, or was edited within 4 s of a kill.
 - **Cause.** Only the node's own imports were watched, and each doubt that followed from that was settled for going on.
-- **Fix.** [Every process is watched](../files-on-resume.md), so a child no longer excuses a change, and a doubt is refused by name.
+- **Fix.** [Every process is watched](../interfaces/files-on-resume.md), so a child no longer excuses a change, and a doubt is refused by name.
 - **Test.** tests/launching/test_used_files.py and test_static.py.
 - **Cost.** Each process of such a job loads one more library. A resume is refused needlessly if the job first wrote a file that it had read, through the same descriptor, after its last checkpoint and within 2 s of a SIGKILL.
   So it is if a large file is copied anew before `run` has hashed it.

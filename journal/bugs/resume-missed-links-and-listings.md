@@ -20,5 +20,5 @@
 To hash a linked file and close it dropped the tool's own lock on it, so such a descriptor now stays open.
 Times cannot stand for names, since a folder that is copied for each allocation has only new ones.
 
-**Left.** See [what stays the user's word](../files-on-resume.md#what-stays-the-users-word).
+**Left.** See [what stays the user's word](../interfaces/files-on-resume.md#what-stays-the-users-word).
 A model testing this fix found [further changes that were missed](resume-missed-indirect-uses.md), and [needless refusals](resume-refused-own-late-write.md).

@@ -1,6 +1,6 @@
 # `--resume` is refused needlessly in two cases
 
-**Found by** a model testing [the comparison of files](../files-on-resume.md). 0.3.0 resumed both. Both are open, and the refusal says how to go on.
+**Found by** a model testing [the comparison of files](../interfaces/files-on-resume.md). 0.3.0 resumed both. Both are open, and the refusal says how to go on.
 
 | Refused | Cause | Why it is not mended |
 |---|---|---|

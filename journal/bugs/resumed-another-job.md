@@ -1,6 +1,6 @@
 # A job under Slurm resumed from another job's checkpoint
 
-[Resuming by name](../resuming-by-name.md) has replaced the fingerprint and the watching of files below.
+[Resuming by name](../interfaces/resuming-by-name.md) has replaced the fingerprint and the watching of files below.
 
 - **Found by:** a model testing the operator's tools.
 - **How it showed:** A job of an array was done with its sibling's answer. A job with piped input took the checkpoint of one with

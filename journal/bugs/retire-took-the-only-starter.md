@@ -4,7 +4,7 @@
 
 **Cause.** Once a job's checkpoint had moved, nothing asked whether the job could start anywhere else. A new coordinator also forgets where it has failed.
 
-**Fix.** Each unfinished job has a row in [the account](../one-account.md) until it has started, with its own identity, on a machine that stays. An attempt shows that, or else a trial start.
+**Fix.** Each unfinished job has a row in [the account](../storage/one-account.md) until it has started, with its own identity, on a machine that stays. An attempt shows that, or else a trial start.
 
 The first version gave the absent first machine port 0, which nodes refuse. Every trial failed, also on the retiring machine, which was then let go as useless. So a failure there now counts only for a job that has never started.
 It also asked for a trial of every new job, so that a busy cluster might never have let a machine retire. Jobs that come after the command now need none.

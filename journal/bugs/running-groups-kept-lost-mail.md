@@ -7,5 +7,5 @@
   One machine can emit what another has computed from a message. So the audit that precedes each emit gathers every machine's mark of messages, and the emit carries them all.
 - **Not chosen.** To stop every group at `forget --force`. A catalog can go back with no such command, and nothing on the board says that it has.
 - **Cost.** An audit's answer and an emit are about 100 bytes longer for each distinct mark. After a restart of the trunk, one request for each earlier group that has used mail. If no coordinator answers for 30 s, that group runs again. A group that neither emits nor asks for another message runs to its end before it is found out.
-- **Since replaced** by [timelines](../timelines.md).
+- **Since replaced** by [timelines](../reports/timelines.md).
 - **Test.** `RunningTest` in `fences_lost_mail`.

@@ -6,4 +6,4 @@
 - **Test.** tests/dashboard/test_access.py, `test_the_scrapers_certificate_opens_the_metrics_and_nothing_else`. test_prometheus.py scrapes with it.
 - **Cost.** Two more files. A Prometheus that was given `member.key` keeps its power until `troth rekey`.
 - **Weighed.** A second authority would have to reach every machine, and so change what `pack()` carries. A name in the certificate would be accepted by etcd, whose roles are off.
-- **Left.** Every machine still has the authority's key; see [the catalog's limits](../catalog-limits.md#rekey-and-a-thief-who-has-joined).
+- **Left.** Every machine still has the authority's key; see [the catalog's limits](../storage/catalog-limits.md#rekey-and-a-thief-who-has-joined).

@@ -4,7 +4,7 @@
 
 **How it showed.** A node had about 5 MB more resident than before, most of it code that never runs.
 
-**Cause.** [Comparing machines](../comparing-machines.md) reads every byte of the program's code and constants, and read them where they are loaded.
+**Cause.** [Comparing machines](../placement/comparing-machines.md) reads every byte of the program's code and constants, and read them where they are loaded.
 
 **Fix.** It reads a second mapping of the file, which it then drops. A library whose name no longer leads to the loaded file is read where it is loaded.
 

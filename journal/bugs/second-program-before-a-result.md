@@ -1,6 +1,6 @@
 # A script's second program began before the first had a result
 
-- **Found by** a model that tried the [code after `run`](../code-after-run.md) with scripts.
+- **Found by** a model that tried the [code after `run`](../interfaces/code-after-run.md) with scripts.
 - **Showed as** a job that never ended. With `prog a & prog b; wait` one process took the other's orders. With two different programs the job began again for ever, since "the nodes differ in build".
 - **Cause.** A second `started` was refused only once the first program had a result.
 - **Fix.** Any second `started` ends the attempt as a node's death does, and names the second call. So the job fails at the 20th attempt with no checkpoint between.

@@ -3,7 +3,7 @@
 - **Found by** three models, testing the clients, upkeep and `troth run`.
 - **Showed as** a value in nine files 75 s after `troth delete`, and the caller's secrets in the folder of `troth run --dir` after it had ended.
 - **Cause.** The values were in the job's record, and etcd keeps its log and old pages.
-- **Fix.** They [travel as an input](../variables-as-an-input.md). A keeper that stops drops the cached ones and those of deleted jobs, and `run --dir` waits for the release of its job's.
+- **Fix.** They [travel as an input](../interfaces/variables-as-an-input.md). A keeper that stops drops the cached ones and those of deleted jobs, and `run --dir` waits for the release of its job's.
 - **Test.** tests/cluster/variables/test_secrets.py, and `test_the_variables_that_180993d5_left_in_its_catalog_are_cleared` in tests/releases.
 - **Cost.** One more upload and two more synced files for each job. `run --dir` ends up to a release's period later. Keepers speak protocol 5, so an upgrade needs `down` and `up`.
 - **What failed.** The first version cut a long record into new pieces when it took the values out. A coordinator that outlasted the era would then have written the pieces again, one by one,

@@ -1,6 +1,6 @@
 # A pause on another machine failed a job as out of memory
 
-**Mended by [eviction](../eviction.md). Found by** a model testing the core. Loops on all of one machine's workers made blocks of 4 MiB for readers on another. Stopping that node for 1.8 s failed the job, and so did readers that took 2.5 s. e7665cb fails too.
+**Mended by [eviction](../memory/eviction.md). Found by** a model testing the core. Loops on all of one machine's workers made blocks of 4 MiB for readers on another. Stopping that node for 1.8 s failed the job, and so did readers that took 2.5 s. e7665cb fails too.
 
 **Cause.** A small task was ready beside the loops and had no worker, so they went on to the limit. There they gave up after two seconds in which nothing was freed and nothing ran, but they looked only at their own domain.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** `Die Z-Achse zeigt nach unten` was an error, but with `z-Achse` the depths were solved as heights. So they were under `Eje Z hacia abajo (2021)` and `Z轴向下为正`. `Valores em pés abaixo do zero` was solved in metres.
 
-**Cause.** Each guard that [spares titles](../remarks-in-any-language.md) was too wide. A small letter might be a word, any number made the line a setting, `UTM` and `MSL` counted as English, and a short length inside a clause was put down to chance. A letter with no blank after it was never seen.
+**Cause.** Each guard that [spares titles](../solver/remarks-in-any-language.md) was too wide. A small letter might be a word, any number made the line a setting, `UTM` and `MSL` counted as English, and a short length inside a clause was put down to chance. A letter with no blank after it was never seen.
 
 **Fix.** In `unread.cpp`, a letter beside a word for an axis or a direction is judged by its own clause, past those guards. Names of datums belong to no language. A short length counts after "in".
 

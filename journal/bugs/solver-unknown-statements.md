@@ -11,7 +11,7 @@ Lines that each tell of one column are read together. Eastings are spared the te
 
 Negative depths of receivers beside a surface of positive ones are now a question too, and a title such as `North Ridge survey` is no longer taken for a header.
 
-**Limit.** A sentence in which no word is known, not even that for a depth or a unit, needs [other evidence](../remarks-in-any-language.md).
+**Limit.** A sentence in which no word is known, not even that for a depth or a unit, needs [other evidence](../solver/remarks-in-any-language.md).
 
 **Test.** `statements_test.cpp`.
 

@@ -15,5 +15,5 @@
 
 **Test.** `Order.TheBlockThatIsNeededIsFoundThroughStagesWithASecondInput`.
 
-**Left** until [eviction](../eviction.md). If held tasks make both of a stage's inputs, neither lets it run, so all stages tie. That fails at a03ecd0 too.
+**Left** until [eviction](../memory/eviction.md). If held tasks make both of a stage's inputs, neither lets it run, so all stages tie. That fails at a03ecd0 too.
 To look past a reader that cannot run would bring back the long runs that broke reductions. A second input of an eighth of the output or more still hides a reader on another machine.

@@ -3,7 +3,7 @@
 - **Found by** three models, testing requests, durability and the operator's tools.
 - **Showed as** exit 0 and the old text, on a stopped cluster whose one machine had been off or retired at the deletion, and on a running one that had just said "there is no job".
 - **Cause.** Any file named for the id counted. And a refusal was not counted as an answer, so the command took the cluster for stopped.
-- **Fix.** Results name their [life](../lives-of-an-id.md), every keeper's folder notes what was deleted, and the reader passes over what any folder knows to be. A refusal is an answer. No result is kept before its audits have passed.
+- **Fix.** Results name their [life](../storage/lives-of-an-id.md), every keeper's folder notes what was deleted, and the reader passes over what any folder knows to be. A refusal is an answer. No result is kept before its audits have passed.
 - **Test.** tests/lives/test_lives.py, `LeftoverTest`.
 - **Cost.** The header gains `life`, and the folder a file `deleted`. Older results are noted by hash.
 
@@ -42,5 +42,5 @@
 - **Test.** tests/cluster/fences/test_earlier_releases.py.
 - **Second fix.** Both copies outlast a deletion that is followed at once by a stop. So the reader also opens the newest catalog in those folders, in files or in etcd, and refuses the id in the same way unless that lists the result. Three tests in tests/releases/test_deletions.py show it.
 - **Cost.** A folder whose catalog is older than the job gives its result only by that name.
-- **Left.** Folders with no catalog that saw the deletion could not tell. They [no longer try](../stopped-folders.md).
+- **Left.** Folders with no catalog that saw the deletion could not tell. They [no longer try](../storage/stopped-folders.md).
   A refusal after a restore loses nothing, and ends when the cluster starts.

@@ -1,6 +1,6 @@
 # Tasks read the standard input at positions that depend on placement
 
-The fixes below have all been deleted, for the rule in [standard-input.md](../standard-input.md).
+The fixes below have all been deleted, for the rule in [standard-input.md](../interfaces/standard-input.md).
 
 - **Found by:** the project's own manual, which admits it.
 - **How it shows:** two tasks on two machines each read the whole input, where in a direct run the second finds it used up.

@@ -11,4 +11,4 @@ The tests are in tests/open/test_simulated.py.
 
 Those shares are simulated, with one seed each.
 
-The job whose [coordinator got a hundredth of a core](../large-crews.md#stand-ins) was not run again. It needs 300 stand-in machines, and has no test.
+The job whose [coordinator got a hundredth of a core](../scale/large-crews.md#stand-ins) was not run again. It needs 300 stand-in machines, and has no test.

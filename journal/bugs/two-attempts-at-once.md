@@ -1,6 +1,6 @@
 # A job ran twice at once, on machines that nobody had given up
 
-- **Found by** [the coordinator's simulator](../coordinator-under-seeds.md), in 66 of its first 2,000 seeds.
+- **Found by** [the coordinator's simulator](../testing/coordinator-under-seeds.md), in 66 of its first 2,000 seeds.
 - **Showed as** the nodes of one attempt starting while those of an earlier one ran on a machine that was up, or only suspected.
 - **Cause.** A new coordinator took the earlier machines from the last one's board. A keeper that has just started has none. A board may also be old, or from between two attempts, or of a catalog that has since gone back.
 - **Fix.** The board counts only if it shows the record's latest attempt as started. Otherwise the job's first layout waits for every machine that has not yet reported or been given up, and for each that reports a share of the job.

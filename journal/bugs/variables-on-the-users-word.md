@@ -5,7 +5,7 @@
 
 | What happens | Why it stays |
 |---|---|
-| A program that took a variable from its keeper, or one that `troth run` leaves out, computes with its own default since 0.3.0. | An unset variable is an input like any other, and the job gives the right answer for it, on every machine and attempt. Only its author knows whether the default was meant. [Every way to make it loud](../recorded-environment.md#a-program-that-relied-on-a-keepers-variable) guesses, and would now refuse programs that follow 0.3.0's manual. |
+| A program that took a variable from its keeper, or one that `troth run` leaves out, computes with its own default since 0.3.0. | An unset variable is an input like any other, and the job gives the right answer for it, on every machine and attempt. Only its author knows whether the default was meant. [Every way to make it loud](../interfaces/recorded-environment.md#a-program-that-relied-on-a-keepers-variable) guesses, and would now refuse programs that follow 0.3.0's manual. |
 | A submitted job has `TZ=UTC0`, `LANG=C.UTF-8` and the system's `PATH`. | The same. Going back to the keeper's would mix machines' answers again, and taking the client's would change the results of 0.3.0's jobs in silence. |
 | `TMPDIR` and the lists of GPUs come from each keeper. | They name what a machine lends, as its host name does. A task whose value depends on one is not deterministic, and comparing them would refuse every job under Slurm. |
 | `any_worker`, `TROTH_ANY_PROCESSOR`, `--keeper-env` and `TROTH_KEEPER_ENV` turn a check into the user's word. | Each is off by default, and exists to say what Troth cannot know. |

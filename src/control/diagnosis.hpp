@@ -1,5 +1,6 @@
 // Says from a job's figures where its time went, and what would save some. The report, `troth why` and the
-// dashboard all show these words. See journal/why-a-job-is-slow.md; the thresholds are in diagnosis.cpp.
+// dashboard all show these words. See journal/reports/why-a-job-is-slow.md; the thresholds are in
+// diagnosis.cpp.
 #pragma once
 
 #include "control/findings.hpp"

@@ -1,5 +1,5 @@
 // The environment that is recorded with a job. Its nodes have that one on every machine and in every attempt,
-// and of their keeper's variables only those that it names. See journal/recorded-environment.md.
+// and of their keeper's variables only those that it names. See journal/interfaces/recorded-environment.md.
 #pragma once
 
 #include "control/records.hpp"

@@ -9,7 +9,7 @@ namespace troth::keeper {
 // `work` as it was, if there is none to be had.
 //
 // A thread waits a while for more. To start or end one takes a lock that the whole host shares, and where a
-// hypervisor takes CPUs away, the queue for it can silence a keeper. See journal/ci.md.
+// hypervisor takes CPUs away, the queue for it can silence a keeper. See journal/testing/ci.md.
 [[nodiscard]] bool give_to_thread(Action& work);
 
 // Thread-safe. Its destructor waits for the work.

@@ -1,5 +1,5 @@
 // A job's variables may hold secrets, and etcd's logs cannot be scrubbed. So they travel in a file, as one of
-// the job's inputs, and the catalog has only its digest. See journal/variables-as-an-input.md.
+// the job's inputs, and the catalog has only its digest. See journal/interfaces/variables-as-an-input.md.
 #pragma once
 
 #include "control/files.hpp"

@@ -20,7 +20,7 @@ constexpr std::chrono::seconds patience{10};  // for a request, and again for it
 constexpr std::string_view plain_refusal =
     "HTTP/1.1 400 Bad Request\r\nContent-Type: text/plain\r\nConnection: close\r\n\r\n"
     "troth dashboard serves only https://. Give a scraper the certificate.pem in its --keep folder; see "
-    "docs/monitoring.md\n";
+    "docs/cluster/monitoring.md\n";
 
 struct CallerLeft {};
 

@@ -1,4 +1,4 @@
-// How a driver reaches its job. See docs/driver.md.
+// How a driver reaches its job. See docs/programs/driver.md.
 //
 // The driver's process talks to a *desk* in domain 0, over a *line*: a stream of bytes that only those two
 // read. On one host the line is a pair of sockets. On a cluster the driver starts `troth link`, which submits

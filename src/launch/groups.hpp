@@ -1,4 +1,4 @@
-// What a node and its keeper tell each other about groups; see docs/groups.md.
+// What a node and its keeper tell each other about groups; see docs/programs/groups.md.
 //
 // Domain 0 of a trunk to its keeper:
 //   groups         {requests: [GroupRequest]}  more that it waits for

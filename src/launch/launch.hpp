@@ -113,7 +113,7 @@ inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_
 
 inline constexpr const char* second_run_error =
     "troth::run was called a second time, and a job can have only one call; to call tasks from a loop in "
-    "main(), use a troth::driver (docs/driver.md)";
+    "main(), use a troth::driver (docs/programs/driver.md)";
 inline constexpr const char* advice_on_killed_child =
     "if the program means that, use `timeout` without `-s KILL`, or end the command with `|| exit 1`";
 

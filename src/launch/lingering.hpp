@@ -1,5 +1,5 @@
 // What a keeper and its domains tell each other about *lingering* tasks, which go on in their process
-// although its attempt is over. docs/architecture.md has the design.
+// although its attempt is over. docs/internals/architecture.md has the design.
 //
 // A keeper to a domain of an attempt that is over:
 //   linger      {}

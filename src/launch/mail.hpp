@@ -1,5 +1,5 @@
 // What a node and its keeper tell each other about *letters*: the messages that a job is sent, and the files
-// that it emits. See docs/messages.md.
+// that it emits. See docs/programs/messages.md.
 //
 // A domain to its keeper:
 //   mail          {requests: [MailRequest]}  only domain 0 asks for messages

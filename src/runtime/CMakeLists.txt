@@ -9,7 +9,7 @@ add_library(troth_task_path OBJECT ${task_path})
 target_link_libraries(troth_task_path PRIVATE troth_rma troth_memory)
 if(NOT DEFINED CMAKE_UNITY_BUILD)
   set_target_properties(troth_task_path PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
-  # Clang's `flatten` goes only one call deep, which leaves an empty task a third slower; see journal/task-path.md.
+  # Clang's `flatten` goes only one call deep, which leaves an empty task a third slower; see journal/tasks/task-path.md.
   if(CMAKE_CXX_COMPILER_ID STREQUAL Clang AND NOT TROTH_SANITIZE)
     target_compile_options(troth_task_path PRIVATE "SHELL:-mllvm -inline-threshold=3000")
   endif()

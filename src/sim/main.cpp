@@ -1,4 +1,4 @@
-// troth-sim: runs the real runtime on a simulated cluster. See docs/testing.md.
+// troth-sim: runs the real runtime on a simulated cluster. See docs/internals/testing.md.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

@@ -1,4 +1,4 @@
-// troth-sim-keeper: runs the real coordinator on a modelled cluster. See docs/testing.md.
+// troth-sim-keeper: runs the real coordinator on a modelled cluster. See docs/internals/testing.md.
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/wait.h>

@@ -1,5 +1,5 @@
 // Checks the guarantees, at each step that could break one. It sees the catalog, the disks and what clients
-// are told, and nothing inside a coordinator. docs/testing.md lists the rules.
+// are told, and nothing inside a coordinator. docs/internals/testing.md lists the rules.
 #pragma once
 
 #include "catalog/store.hpp"

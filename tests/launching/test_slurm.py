@@ -57,7 +57,7 @@ class SlurmTest(unittest.TestCase):
         return self.ada(f"{SRUN} {options} troth run --json {job}")
 
     def batch(self, job: str, options: str = "--nodes=3", start: str = SRUN) -> str:
-        """Submits the script of docs/launching.md, and returns Slurm's id for it."""
+        """Submits the script of docs/cluster/launching.md, and returns Slurm's id for it."""
         script = f"#!/bin/sh\nexport TROTH_CHECKPOINT_MS=200\n{start} troth run --json {job}\n"
         (self.home / "job.sh").write_text(script)
         flags = "--parsable --exclusive --mem=0 --no-kill --open-mode=append --output=out"

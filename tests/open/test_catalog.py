@@ -1,4 +1,4 @@
-"""What the catalog and the credentials still get wrong. journal/catalog-limits.md says why."""
+"""What the catalog and the credentials still get wrong. journal/storage/catalog-limits.md says why."""
 
 import shutil
 

@@ -1,4 +1,4 @@
-"""The strict forms of tests that were eased. journal/eased-tests.md names the looser ones that stand guard."""
+"""The strict forms of tests that were eased. journal/testing/eased-tests.md names the looser ones that stand guard."""
 
 import tempfile
 

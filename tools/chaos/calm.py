@@ -1,4 +1,4 @@
-"""What docs/giving-way.md promises while no machine fails. Each function lists the untruths."""
+"""What docs/cluster/giving-way.md promises while no machine fails. Each function lists the untruths."""
 
 from dataclasses import dataclass
 from typing import Iterator

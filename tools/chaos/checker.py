@@ -1,4 +1,4 @@
-"""Judges a record against the promises listed in docs/testing.md. It sees nothing but the record."""
+"""Judges a record against the promises listed in docs/internals/testing.md. It sees nothing but the record."""
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field

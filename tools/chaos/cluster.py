@@ -1,4 +1,4 @@
-"""A cluster of stand-in machines, started and restarted as docs/operations.md tells an operator to."""
+"""A cluster of stand-in machines, started and restarted as docs/cluster/operations.md tells an operator to."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""What docs/operations.md says of the `history` in an ended job's report. Each function lists its untruths."""
+"""What docs/cluster/operations.md says of the `history` in an ended job's report. Each function lists its untruths."""
 
 from typing import Iterator
 

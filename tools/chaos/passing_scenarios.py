@@ -13,7 +13,7 @@ from machine import Machine
 from spread_scenarios import harass
 from stage import Stage, scenario
 
-REPLACEMENT_SECONDS = 30  # the most that docs/operations.md gives for leaving a machine out
+REPLACEMENT_SECONDS = 30  # the most that docs/cluster/operations.md gives for leaving a machine out
 JOB_SECONDS = 15
 
 

@@ -1,5 +1,5 @@
 // Titles, comments and further columns may state a unit, a factor, a sign or an order in any words. So they
-// are never interpreted, and only the user can pass them over. See journal/free-text.md.
+// are never interpreted, and only the user can pass them over. See journal/solver/free-text.md.
 #pragma once
 
 #include "bem/input/records.hpp"

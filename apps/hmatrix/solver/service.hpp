@@ -1,4 +1,4 @@
-// Answers requests for solves and products that come as messages; docs/python.md has their format.
+// Answers requests for solves and products that come as messages; docs/programs/python.md has their format.
 //
 // Each turn spawns the next and keeps nothing, so neither the memory nor a restore grows with the
 // requests.

@@ -3,7 +3,7 @@
 // Where rows differ greatly, the rounding of x leaves a residual in the large ones which can swallow a faint
 // one's during a substitution. Where columns do, that residual swallows a faint one's unknown. Probes can
 // miss both, since their rounding shrinks with them. So neither refinement nor a proof judges such a system,
-// and evened.hpp scales it. See journal/uneven-systems.md.
+// and evened.hpp scales it. See journal/solver/uneven-systems.md.
 #pragma once
 
 #include <algorithm>

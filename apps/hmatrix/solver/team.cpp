@@ -9,7 +9,7 @@
 namespace hmatrix {
 namespace {
 
-// journal/bem-on-a-cluster.md has the runs that these were fitted to.
+// journal/solver/bem-on-a-cluster.md has the runs that these were fitted to.
 constexpr double pivot_seconds_a_row = 3e-6;  // The chain, which no number of cores shortens.
 constexpr double crossing_seconds = 2e-3;     // What handing on the chain adds, apart from the trips.
 constexpr double rows_a_trip = 64;

@@ -2,7 +2,7 @@
 //
 // Every GCC up to 16 evaluates the co_await in `while (more && co_await next())` even when `more` is false,
 // and those before 13 also destroy some temporaries twice. Clang before 16 has faults of its own. A library
-// can see none of this, so it refuses them all. journal/coroutine-compilers.md has the survey.
+// can see none of this, so it refuses them all. journal/tasks/coroutine-compilers.md has the survey.
 //
 // TROTH_SURVEY_COMPILER lifts the refusal, so that tests/programs/await can tell whether a new GCC is sound.
 // It is not for programs, whose answers could then be wrong.

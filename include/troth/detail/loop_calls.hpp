@@ -5,7 +5,7 @@
 //
 // It starts in the floating-point mode that a task does. Setting that costs ten times as much as a simple
 // term. So calls that write no memory go without, and are made again with it if the mode or its flags then
-// turn out to have changed. See journal/loops.md.
+// turn out to have changed. See journal/tasks/loops.md.
 #pragma once
 
 #include "troth/detail/sharing.hpp"

@@ -72,7 +72,8 @@ void run(const DashboardOptions& options) {
     throw std::runtime_error(
         "--token-file is gone, since its token was sent in the clear. Give --keep FOLDER, and have the "
         "scraper "
-        "use https, with FOLDER/certificate.pem as ca_file and the new FOLDER/token; see docs/monitoring.md");
+        "use https, with FOLDER/certificate.pem as ca_file and the new FOLDER/token; see "
+        "docs/cluster/monitoring.md");
   }
   Client client = options.where.connect();
   std::timed_mutex asking;

@@ -6,7 +6,8 @@
 //
 // NAME is that of --resume. The commands that run a cluster hold a lock on its RUN, so a RUN without one has
 // been abandoned. A fingerprint covers no file that is not an input, so a command that may be a new question
-// gets nothing from such a RUN: only a requeue of its job does, or --continue. See journal/continuing.md.
+// gets nothing from such a RUN: only a requeue of its job does, or --continue. See
+// journal/interfaces/continuing.md.
 #pragma once
 
 #include "cli/submission.hpp"

@@ -1,5 +1,5 @@
 // Tells a machine whose nodes are short of cores from one that cannot be reached. See
-// journal/busy-is-not-dead.md.
+// journal/scale/busy-is-not-dead.md.
 #pragma once
 
 #include <vector>

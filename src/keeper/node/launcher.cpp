@@ -176,7 +176,7 @@ Verdict audit_files(Machine& machine, const Submission& submission, const Prepar
   }
 }
 
-// See journal/cheap-cuts.md.
+// See journal/recovery/cheap-cuts.md.
 double bookkeeping_seconds(const Submission& submission, const Prepared& prepared) {
   constexpr double seconds_each_audited_byte = 0.2e-9;
   double seconds = 4e-3;

@@ -1,6 +1,6 @@
 // The root's process once the job's result is made. It returns from troth::run, main() goes on, and the
-// result counts only if the process then exits with 0. See journal/code-after-run.md. For the loop's thread
-// only.
+// result counts only if the process then exits with 0. See journal/interfaces/code-after-run.md. For the
+// loop's thread only.
 #pragma once
 
 #include "keeper/machine/domain_process.hpp"

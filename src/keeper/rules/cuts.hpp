@@ -3,11 +3,11 @@
 //
 // A job's cut is *young* if some machine has left out a partner that still lacks its older files. The catalog
 // names it beside the checkpoint, and the next cut may begin. It is *promoted* to be the checkpoint if its
-// copies are made before a newer cut is heard of. See journal/young-cuts.md.
+// copies are made before a newer cut is heard of. See journal/recovery/young-cuts.md.
 //
 // Before either, a cut is *pending*: every machine has saved and audited it, but copies are on their way.
 // Only the coordinator's memory has it, and nothing is deleted for it. A loss needs only the lost machine's
-// copy, so the next attempt tries it first. See journal/pending-cuts.md.
+// copy, so the next attempt tries it first. See journal/recovery/pending-cuts.md.
 #pragma once
 
 #include "control/records.hpp"

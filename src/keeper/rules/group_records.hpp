@@ -1,4 +1,4 @@
-// What a job's dispatcher and the machines of its crew tell each other; see docs/groups.md.
+// What a job's dispatcher and the machines of its crew tell each other; see docs/programs/groups.md.
 //
 // As with the board, each side sends the whole of what it wants or knows. None of it is in the catalog: a
 // group's result depends only on its bundles and mail, so any run of it will do, whoever ordered it. None

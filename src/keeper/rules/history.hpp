@@ -1,5 +1,5 @@
-// The list of a job's attempts that its record keeps, as docs/operations.md describes it. Nothing here
-// touches a clock; times are seconds of the Unix clock.
+// The list of a job's attempts that its record keeps, as docs/cluster/operations.md describes it. Nothing
+// here touches a clock; times are seconds of the Unix clock.
 #pragma once
 
 #include "control/records.hpp"

@@ -140,7 +140,8 @@ RestartPolicy::Decision RestartPolicy::slowly(Decision restart) {
 }
 
 // A child that is killed is a node's death until one task has lost too many, and then that task's crash. The
-// count outlasts checkpoints, since other tasks may advance for ever. See journal/killed-children.md.
+// count outlasts checkpoints, since other tasks may advance for ever. See
+// journal/interfaces/killed-children.md.
 bool RestartPolicy::is_killed_in_every_run(const std::string& subject) {
   if (!subject.starts_with(child_of)) return false;
   auto& counts = record_.crashes;

@@ -1,5 +1,5 @@
 // The pauses that machines have had while jobs ran, the losses of those jobs' machines, and from both, how
-// soon a job may do without a machine that has fallen silent. See journal/quick-give-up.md.
+// soon a job may do without a machine that has fallen silent. See journal/recovery/quick-give-up.md.
 //
 // Nothing here touches a clock. The record's time passes only while a job runs, so an idle cluster neither
 // earns trust nor forgets.

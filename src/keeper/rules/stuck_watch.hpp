@@ -2,7 +2,7 @@
 //
 // Nothing tells a read from a hung mount from one that is about to return. So a wrong guess must cost little:
 // it stops no long computation, no other job hears of it, and each stop makes the next wait longer.
-// journal/long-and-stuck-tasks.md has the alternatives.
+// journal/tasks/long-and-stuck-tasks.md has the alternatives.
 #pragma once
 
 #include <fmt/format.h>

@@ -1,4 +1,4 @@
-// When to cut. Nothing here touches a clock. See journal/cheap-cuts.md.
+// When to cut. Nothing here touches a clock. See journal/recovery/cheap-cuts.md.
 #pragma once
 
 #include <algorithm>

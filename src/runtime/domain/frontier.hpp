@@ -3,7 +3,7 @@
 //
 // Beside a slow network, a machine's packets queue for its link in the order in which they were written. Most
 // of them are for tasks that have time to spare, and they hold up the few that have none. The frontier's own
-// pace turns a distance in priority into a time. See journal/last-chain.md.
+// pace turns a distance in priority into a time. See journal/main-job/last-chain.md.
 //
 // Any thread may call anything. A race only spoils an estimate until the next.
 #pragma once

@@ -1,6 +1,6 @@
 // A task's child that is killed from outside is a fault, and what the task makes of that must not be saved.
 // So when a wait finds one killed, its node dies before the task can learn of it. A cluster tries again, and
-// a direct run fails. See journal/killed-children.md.
+// a direct run fails. See journal/interfaces/killed-children.md.
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,5 @@
-// The ways in which a program's results can depend on the processor; see journal/comparing-machines.md.
+// The ways in which a program's results can depend on the processor; see
+// journal/placement/comparing-machines.md.
 #pragma once
 
 #include <string>

@@ -1,5 +1,5 @@
-// The trunk's side of groups; see docs/groups.md. It is for domain 0, where marked tasks are *withheld*: they
-// are saved like any other task, but wait for nothing and never run.
+// The trunk's side of groups; see docs/programs/groups.md. It is for domain 0, where marked tasks are
+// *withheld*: they are saved like any other task, but wait for nothing and never run.
 //
 // Once the job is quiet, they are written to bundles and offered to the keeper. When a group's result comes,
 // its tasks end and all of its values appear, in one epoch. So to a checkpoint a whole group is one task, and

@@ -3,7 +3,8 @@
 // The kernel often wakes a thread on its waker's core, and may leave both there for a second while other
 // cores are idle. Each wait for the other then lasts a whole spin. So a worker that finds its core taken
 // moves to a free one, as does one that has strayed from its NUMA node. It is not pinned there, since other
-// jobs may share the cores, and what a task starts inherits its mask. See journal/workers-on-one-core.md.
+// jobs may share the cores, and what a task starts inherits its mask. See
+// journal/tasks/workers-on-one-core.md.
 #pragma once
 
 #include <atomic>

@@ -1,6 +1,6 @@
 // Tells a worker when not to spin, since another program wants its core. Each yield of a spinner may then
 // cost it a whole time slice, where a sleeper gets the core back at once; see
-// journal/beside-another-program.md.
+// journal/tasks/beside-another-program.md.
 #pragma once
 
 #include <sys/resource.h>

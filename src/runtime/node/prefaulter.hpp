@@ -7,7 +7,8 @@
 // then take a fault of its own for every 4 KiB that it touched.
 //
 // With no core to spare, memory that may never be used would be cleared in the way of the very burst that
-// grew the heap. So a crowded host prepares private memory only in a lull; see journal/hot-values.md.
+// grew the heap. So a crowded host prepares private memory only in a lull; see
+// journal/promises/hot-values.md.
 #pragma once
 
 #include <array>

@@ -4,7 +4,7 @@
 // of those sends packets of its own, so packets get ever smaller and wakeups cost more than the tasks. In a
 // round, all that has come is read at once, and the replies leave together when the workers sleep again. That
 // can delay a value by half a round trip at each end, so it is only for a domain that gets hundreds of small
-// ones in that time; see journal/rounds.md.
+// ones in that time; see journal/placement/rounds.md.
 #pragma once
 
 #include <algorithm>

@@ -9,7 +9,8 @@
 // In a job whose tasks have no places, the machines that are much noisier than the rest *rest*, as far as the
 // others have room.
 //
-// journal/following-quiet-machines.md and journal/the-unhinted-chain.md have the measurements.
+// journal/placement/following-quiet-machines.md and journal/placement/the-unhinted-chain.md have the
+// measurements.
 #pragma once
 
 #include <array>

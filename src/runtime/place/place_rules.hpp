@@ -1,4 +1,4 @@
-// The constants of placing. journal/placing-by-chains.md has what each is worth.
+// The constants of placing. journal/placement/placing-by-chains.md has what each is worth.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,5 @@
-// The constants of stealing. The simulators can change them; see journal/stealing-by-finish-time.md.
+// The constants of stealing. The simulators can change them; see
+// journal/placement/stealing-by-finish-time.md.
 #pragma once
 
 #include <cstdint>

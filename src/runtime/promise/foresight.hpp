@@ -7,7 +7,7 @@
 //
 // An attach cannot be taken back, and keeps its promise alive until it is set. So nothing is guessed once a
 // handle may be all that keeps droppable work needed. Nor is it in a program that calls prefetch(), which
-// knows better. See journal/foresight.md.
+// knows better. See journal/placement/foresight.md.
 #pragma once
 
 #include "runtime/promise/dataflow.hpp"

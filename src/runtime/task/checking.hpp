@@ -1,8 +1,8 @@
-// The checking mode, which runs tasks twice; see "Finding unsafe kernels" in docs/c-and-fortran.md.
+// The checking mode, which runs tasks twice; see "Finding unsafe kernels" in docs/programs/c-and-fortran.md.
 //
 // It names a function that is not thread-safe or not deterministic. It is off by default, since each task
 // that it checks takes twice as long and has its inputs copied. Turn it on, with TROTH_CHECK, when a kernel
-// is new or results vary. See journal/c-and-fortran.md.
+// is new or results vary. See journal/interfaces/c-and-fortran.md.
 #pragma once
 
 #include "troth/detail/calls.hpp"

@@ -10,7 +10,7 @@
 // task also has handles on the outermost few of the scopes around its own, and on ever fewer of the others.
 // Every task inside such a scope has its handle, so a drop need only get as far as the next one.
 //
-// To a checkpoint, a task that is dropped has run and failed. journal/memo-and-dropping.md has the
+// To a checkpoint, a task that is dropped has run and failed. journal/promises/memo-and-dropping.md has the
 // alternatives.
 #pragma once
 

@@ -3,7 +3,7 @@
 // A coroutine that suspends at once costs its worker nothing, so stealing alone would let one worker start a
 // whole loop of them, and then do all their work. So a worker deals such starts to those that have fewer.
 // It also deals a long task to an idle worker that has fewer, since its own would all wait for that task.
-// journal/coroutines-keep-their-worker.md has the alternatives.
+// journal/tasks/coroutines-keep-their-worker.md has the alternatives.
 #pragma once
 
 #include <array>

@@ -15,7 +15,7 @@ from watching import ERROR, JOB, LABELS, PROGRAM, WatchingTest, get
 @unittest.skipUnless(shutil.which("prometheus"), "needs prometheus")
 class PrometheusTest(WatchingTest):
     def start_prometheus(self) -> None:
-        """Scrapes in both of the ways that docs/monitoring.md gives."""
+        """Scrapes in both of the ways that docs/cluster/monitoring.md gives."""
         credentials = self.dir / "credentials"
         by_token = {
             "job_name": "token",

@@ -116,7 +116,7 @@ class Compiler(unittest.TestCase):
         """An example that includes the header claims to be a whole file. The others are fragments."""
         examples = [
             (page.name, block)
-            for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")]
+            for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md"), *ROOT.glob("apps/*/README.md")]
             for block in re.findall(r"^```cpp\n(.*?)^```", page.read_text(), re.DOTALL | re.MULTILINE)
             if "#include <troth/troth.hpp>" in block and page.name != "tutorial.md"  # tests/programs/docs runs that one
         ]

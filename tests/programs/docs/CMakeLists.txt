@@ -1,4 +1,4 @@
-# The program that docs/tutorial.md builds up, taken from the page itself.
+# The program that docs/start/tutorial.md builds up, taken from the page itself.
 set(page ${PROJECT_SOURCE_DIR}/docs/tutorial.md)
 add_custom_command(OUTPUT tutorial.cpp DEPENDS ${page} extract_code.py
                    COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/extract_code.py ${page} tutorial.cpp)

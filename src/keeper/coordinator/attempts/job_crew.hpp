@@ -1,5 +1,5 @@
 // The machines that a job holds for its groups, and whether its trunk needs more than one of them. That is
-// all that the coordinator has to do with groups; see docs/groups.md. Nothing here touches a clock.
+// all that the coordinator has to do with groups; see docs/programs/groups.md. Nothing here touches a clock.
 #pragma once
 
 #include "control/policy.hpp"
