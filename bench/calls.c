@@ -1,5 +1,4 @@
-/* calls.cpp through the C API. docs/programs/c-and-fortran.md says how to build it. It checks every answer.
- */
+/* calls.cpp through the C API; see docs/programs/c-and-fortran.md. It checks every answer. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <time.h>

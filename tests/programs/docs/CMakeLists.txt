@@ -1,5 +1,5 @@
 # The program that docs/start/tutorial.md builds up, taken from the page itself.
-set(page ${PROJECT_SOURCE_DIR}/docs/tutorial.md)
+set(page ${PROJECT_SOURCE_DIR}/docs/start/tutorial.md)
 add_custom_command(OUTPUT tutorial.cpp DEPENDS ${page} extract_code.py
                    COMMAND ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/extract_code.py ${page} tutorial.cpp)
 find_package(Eigen3 3.4 REQUIRED NO_MODULE)
