@@ -16,4 +16,5 @@ class ListTest(unittest.TestCase):
 
     def test_every_test_has_its_known_issue(self) -> None:
         issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
-        self.assertCountEqual(re.findall(r"(?:\| |The test is )`(\w+)`(?: \||\.)$", issues, re.MULTILINE), self.listed)
+        entries = "".join(re.findall(r"^ *- .+ (<!--.*-->)$", issues, re.MULTILINE))
+        self.assertCountEqual(re.findall(r"<!--(\w+)-->", entries), self.listed)
