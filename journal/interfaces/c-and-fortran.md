@@ -44,3 +44,16 @@ These are three alternating runs on 32 quiet cores, with two stand-ins of 2 work
 
 **A wrong guess** was that the thread that both ciphers and copies is the limit. Splitting it lost about a sixth (`experiments/driver-two-carriers.patch`). That started a thread for each piece, and made the pieces larger, and the two were not timed apart.
 So the cause is still unknown, and the target of 1 GB/s is missed. The manual's figures for arrays on a cluster are those before that change.
+
+## The three languages on 32 quiet cores
+
+`bench/calls.c` and `bench/calls.f90`, built as above with `-O2`, beside [`calls-bench`](../../docs/programs/driver.md) and run as it is. These are ranges of three runs on 32 quiet cores of an AMD EPYC.
+
+| | C++ | C | Fortran |
+|---|---|---|---|
+| A call and its get on this host, in µs | 14 to 15 | 11 to 16 | 15 |
+| The same on a cluster over loopback, in ms | 0.46 to 0.47 | 0.47 to 0.49 | 0.40 to 0.48 |
+| Thousands of calls a second, not awaited, on this host | 450 to 540 | 230 to 410 | 270 to 370 |
+| The same on the cluster | 230 to 270 | 240 to 260 | 240 to 270 |
+| An array of 1 GB, in or out, on this host, in GB/s | 4.3 to 5.8 | 4.3 to 5.8 | 4.1 to 4.5 |
+| The same on the cluster, where most runs miss the target of 1 | 0.38 to 1.01 | 0.83 to 0.99 | 0.80 to 1.00 |

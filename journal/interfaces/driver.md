@@ -89,3 +89,27 @@ It also made 58,000 gets and 700 emits through 58 faults of 17 kinds, and all we
 ## Left out
 
 Groups decide who can read a result while the job is quiet, and a driver can add a reader at any time. So its job has none.
+
+## The parts in 0.4.0
+
+| Step | Where |
+|---|---|
+| The driver starts one process: a node on this host, or `troth link`. That submits the job, and carries a *line* to each new attempt through the root's keeper, under the cluster's TLS. | `runtime/driver/companion`, `cli/commands/link_command`, `keeper/node/desk_door` |
+| Calls and releases go into a log, and stay until a synced checkpoint has them. So does a hash of each value that `get()` has returned, which a later attempt must match before it is sent anything newer. | `runtime/driver/dialogue` |
+| A thread of domain 0, the *desk*, spawns the calls and answers gets, whatever the workers are doing. | `runtime/node/driver_desk` |
+| Each remote, and the position in the log, is a task that never runs. Checkpoints save those as any others. | `runtime/driver/remotes` |
+
+A call waits if the driver is some thousands of calls ahead of the workers, or 16,000 calls or 256 MiB ahead of the last checkpoint. Nodes run the program from a sealed copy in memory.
+
+## Speed on 32 quiet cores, against the targets
+
+`build/bench/calls-bench`, directly with 8 workers, and under `troth drive` on two stand-ins of 2 workers. These are ranges of three runs on 32 quiet cores of an AMD EPYC.
+
+| | This host | A cluster over loopback | Target |
+|---|---|---|---|
+| A call and its `get()`, median | 14 to 15 µs | 0.43 to 0.48 ms, and 0.52 to 0.56 on four stand-ins, which misses | 20 µs; 0.5 ms |
+| Calls that are not awaited, a second | 420,000 to 490,000 | 260,000 | 100,000 |
+| An array of 1 GB, in; out, in GB/s | 3.3 to 5.5; 4.2 to 6.0 | 0.82 to 0.95; 0.77 to 0.87, which miss | 1 |
+| The driver's peak MB after 10,000 calls; a million | 5 to 6; 6 to 8 | 10; 16, when its log is full | The same |
+
+A first run, which is left out, moved arrays as slowly as 0.4 GB/s on that virtual machine. Dask 2026.8 takes 10.6 ms for a call and its result there (`bench/peers/dask_calls.py`). Ray was not measured.

@@ -24,3 +24,14 @@ system that promises the same bits.
 
 Still the compiler's own words: bare braces as an argument of `spawn`, an overloaded or member function, a generic or
 capturing lambda, and `co_await` of a promise or a vector. `docs/programs/api.md` has a table for the common ones.
+
+## Why each flag that a program inherits is there
+
+| Setting | Why |
+|---|---|
+| C++20 | Tasks may be coroutines. |
+| `-ffp-contract=off` | A result must not depend on where the compiler fused a multiply and an add. |
+| `-Wl,--wrap=pthread_create`, `-Wl,--undefined=__wrap_pthread_create` | A thread that a task starts gets one OpenMP thread, and its stack overflow names the task. |
+| `-Wl,--export-dynamic-symbol=__cxa_get_globals`, and the same with `_fast` | Shared libraries see the program's exceptions in flight. |
+| `--wrap` for `sync_with_stdio` and `__libc_start_main`, and `--eh-frame-hdr` | No output is lost, no library pins the program to a core, and `-static` works. |
+| Static libstdc++, libgcc and, where it can be, OpenSSL | `troth submit` ships one file, to machines that may have only the C library. Link your other libraries statically too. |

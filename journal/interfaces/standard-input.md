@@ -43,3 +43,15 @@ another, before the first had looked. The advice now replaces the message where 
 
 The runtime is no shorter: the guessing went, and the future, the decoy and the emptying of buffers came. Workers no longer test a hook at each step.
 A direct run of one node now has the listening thread too, so that a task which loops on the decoy is stopped.
+
+## Every case in 0.4.0
+
+| If | Then |
+|---|---|
+| A task, thread or child reads it in another way, or seeks in it | **The job fails,** even if the input is empty. Start a child such as `ssh` with `</dev/null`. |
+| `main` has read a different amount on one machine | That machine is refused. |
+| `main` has read wide characters, or both `stdin` and `std::cin` after `sync_with_stdio(false)` | `standard_input()` is an error. |
+| A stream of your own on `/dev/stdin` is open at `run` | The job fails. |
+| Another stream or language has read ahead | Those bytes are missing. So is what a detached process reads, or a copy of a terminal's descriptor. |
+| In a direct run on a pipe or terminal, `main` has a child that it has not waited for | `standard_input()` is an error. |
+| `main` reads after `run` has returned 0 | It goes on from where it was, unless tasks have asked for a pipe or terminal. |

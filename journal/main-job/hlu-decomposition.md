@@ -48,3 +48,13 @@ host. The counts assume 1.19 ns. The checker first reported the fastest of its t
 runtime for the drift, so it now reports the median.
 
 The checker and the parallel recursion were written separately, and gave the same digest on their first run.
+
+## From the tutorial's solver to the full one
+
+| This program | `troth-bem` | Where |
+|---|---|---|
+| Points on a line | A cluster tree in three dimensions, with blocks near the diagonal cut further | `apps/hmatrix/cluster_tree.hpp` |
+| One task for a whole block | One for each panel of 1,024 rows, which shortens the chain of pivots | `apps/hmatrix/sweep.hpp` |
+| Updates grow wider at each level | They are summed and truncated in a fixed order | `apps/hmatrix/sum.hpp` |
+| Blocks are formed in full | Cross approximation | `apps/hmatrix/numerics/cross_approximation.hpp` |
+| One priority | Priorities, places and teams | `apps/hmatrix/hints.hpp` |

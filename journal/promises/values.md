@@ -59,3 +59,19 @@ A coroutine outlives the parcel, so it shares nothing that holds a future or a b
 
 A task that takes a vector by value, changes it and returns it still decodes once and encodes once: 1.0 ms for 8 MB, beside 0.4 for one plain copy, as before.
 Passing the object itself was not built. It would lie in one process's `malloc`, where no other node, peer, checkpoint or eviction could read it, and the budget would not count it. A `buffer` with `writable` copies nothing.
+
+## Fine points of copies, loops and errors in 0.4.0
+
+To give many tasks one large table, pass them `ready(std::move(table))` and take it as `const T&`. From 1 kB up, a plain task reads a vector of numbers in place, and other values are decoded about twice in each process and then shared.
+Each task decodes its own copy of a value that it takes by value, that has a `mutable` member, or whose `save` is not declared `shareable`.
+So does a coroutine, if it awaits a temporary or the value holds a future or buffer. Reading a buffer copies nothing, unless its elements have a `mutable` member.
+
+A reduction's type is the wider of what `term` and `combine` return, or that of a `combine` that takes and returns one type.
+Any other pair is a compile error, and so is a parameter of `combine` that cannot hold the total. A range that does not fit the type of `i` throws.
+
+By default a loop makes up to a few thousand tasks. `{begin, end, grain}` asks for at most `grain` indices in each, though a long reduction of scalars may take 16. If a term is tiny, or large like a histogram, let it cover a block of indices.
+
+A loop may ignore `grain` if its arguments or results hold an `any`, or a [type with a `save`](../../docs/programs/api.md) that is not `shareable` (arguments) or `exact` (results), or if an argument has a `mutable` member.
+Declare a large argument `shareable`, or each task must decode it, and there may be as few as 64 tasks.
+
+A machine remembers one uncaught error for every 32 KiB of its budget, and at least 4,096. Any more lose their messages if they go to another machine, and the count may be low.

@@ -103,3 +103,29 @@ Three tests had been changed to take chance out of them.
 - `restores_outlook` spares the coordinator, rightly. The record of losses only sets the pace of a new job's cuts, and a job's own losses do outlast the coordinator, which now has a test.
 
 **The longest test before the clusters** was `sim_plants`, at 384 s. Its named test had ceased to catch `message-without-epoch`, and the search found it at seed 1,531 of 2,000. A new test does at seed 3.
+
+## The stages and caches in 0.4.0
+
+`.ci/run` builds first, and starts the tests with clusters only when the compilers have ended. The largest clusters run last, alone.
+A test that is skipped fails its stage, and none is retried. The output ends with the slowest tests and each failure's message. The logs are in `build-logs/`.
+As root with 64 GiB free, `scripts/with-memory-disk` gives the tests an ext4 in memory, so that the host's disk cannot stall them.
+
+| Stage | What it checks |
+|---|---|
+| `lint` | `scripts/lint` |
+| `release` | The suite, with warnings as errors and the [planted faults](../../docs/internals/testing.md), and each way of using Troth from another project |
+| `address`, `thread` | The marked tests under ASan and UBSan, with the [fuzzers](../../docs/internals/testing.md); and under TSan |
+| `shake` | The keeper's fault tests, on a keeper with [sanitizers and delays](../../docs/internals/testing.md) |
+| `conda_clang`, `conda_gcc` | conda-forge's current compilers and libraries on glibc 2.28: a job, and random coroutines |
+| `rare` | The tests of the known issues, and the largest simulation. It runs only when named, or from `scripts/release-check`. |
+
+A clone at any path shares two caches with earlier runs. Deleting them costs only time.
+
+| Cache | Holds |
+|---|---|
+| ccache's namespace `ci` | Objects. Other builds' are not used, since a source that is edited while it compiles can leave a wrong one. |
+| `~/.cache/troth-tidy` | The sources that clang-tidy has cleared, by a hash of the tool, its configuration, the flags and every included file |
+
+Tests start in the order of `tests/costs.txt`, the longest first. If a run ends waiting for one test, copy `build-logs/costs.txt` over that file.
+
+Debian 12's `libboost1.81-dev` is unpacked under `.cache/root` if the default Boost is installed, since the two conflict. The scripts run one compiler for each core that has 2 GiB of free memory.
