@@ -52,3 +52,33 @@ Milliseconds to start a program and print its identity, best and median of 21, o
 | OpenBLAS, of 35 MiB, and `TZ=Europe/Berlin` | 18.4, 25.1 | 26.1, 37.0 |
 
 Segments of over 64 MiB, as in CUDA's libraries, are left to their build id.
+
+## What is left out, and when values go, in 0.4.0
+
+The job does not have these, unless `--env` names them.
+
+| Variables | Examples |
+|---|---|
+| [Counts of threads](../../docs/programs/blas.md), which are 1 | `OMP_NUM_THREADS` |
+| Under Slurm, those that describe one node. `--keeper-env` gives each node its own. | `SLURMD_NODENAME`, `SLURM_NODEID`, `SLURM_CPUS_ON_NODE`, `PMI_*`, `PMIX_*` |
+
+With [`--resume`](../../docs/cluster/launching.md) it also lacks these, so that it is the same job in the next shell or allocation.
+
+| Variables | Examples |
+|---|---|
+| Those that name a shell or a terminal | `_`, `SHLVL`, `OLDPWD`, `HOST`, `HOSTNAME`, `TERM`, `TMUX`, `SSH_CONNECTION`, `XDG_SESSION_ID` |
+| Under Slurm, those of the allocation and the step. `SLURM_ARRAY_TASK_*`, `SLURM_JOB_NAME`, `SLURM_SUBMIT_DIR`, `SLURM_CONF` and the caller's `SLURM_PROCID` are recorded. | `SLURM_JOB_ID`, `SLURM_NTASKS`, `SRUN_*` |
+| Under Slurm, those of the login that asked for it | `SSH_AUTH_SOCK`, `KRB5CCNAME`, `DISPLAY` |
+
+No job has those that make OpenMP [pin threads](../../docs/programs/blas.md).
+
+No report, log, status or page shows a recorded value, except that a refusal names the kernels that OpenBLAS chose. The catalog has none. The values travel in a file that is kept as the job's inputs are, so give a secret that must never be stored by `--keeper-env`.
+
+| The file goes | |
+|---|---|
+| In a running cluster | A few seconds after the job ends. One that was sent for a job that was refused, or had ended, goes five minutes after the last upload. |
+| If the cluster stops sooner | As it stops, if the job was deleted or was `troth run`'s, and otherwise when it next runs |
+| On a machine that was off or was killed | When it returns |
+
+0.3.0 and earlier kept the values in the catalog. Those of jobs that have ended go at the upgrade's `troth up` on several machines, as do former holders' copies of the catalog. The others go when their job is deleted, which
+starts the keepers' etcd afresh, or at the next `up` if the cluster stops in that second. A [site's etcd](../../docs/cluster/catalog.md) keeps them until the site has compacted and defragmented it, and its log has moved on.

@@ -85,3 +85,14 @@ On `--cluster shared`, which has no such queue, a first form of all this took 3.
 So the side chains are next. A far block that has split goes to and fro between its wide strip and the pivots' machine at every leaf. A solve of 1,024 rows or more fetches its triangle
 a level at a time after its rank test. Both could be spared their trips, and a side chain's true deadline could replace row + column in its patience.
 [The first two were built,](side-chains.md) and gained nothing.
+
+## The rules in 0.4.0
+
+A machine's packets queue for its link in the order of writing, so those with time to spare delay those with none. These rules hold in a job that calls `now_due`, if round trips are over 300 µs.
+
+| Rule | What happens |
+|---|---|
+| Tell | The greatest priority that is due travels with every value that is pushed. Each machine times its rise, which turns a task's priority into the time until it is due. |
+| Wait | A task, its requests and its inputs each wait for a fortieth of that time, less a quarter of a round trip, and for two round trips at most. They leave sooner with anything else for the same machine. |
+| Hasten | A machine asks for a value once. If a much more urgent task then waits for it too, the sender is told. |
+| Lapse | Nothing waits once the priority that is due has not risen for 0.1 s. |

@@ -79,3 +79,29 @@ the C library were 7.4 MiB, and they grow with the code.
 | Unmap them once in every node, before its workers start | In 25 runs each, the margin rose from 0.3-1.9 MiB to 2.8-3.5. A trivial job went from 424 page faults and 7.1 ms of CPU to 518 and 8.9. |
 | Do so only under a budget of at most 128 MiB | Chosen. Beside a larger one the gain is under 2%. |
 | Trust the segments' flags, without asking the kernel which pages are the file's | It would remove a debugger's breakpoints, and zero a packed program. Reasoned. |
+
+## The rules and limits in 0.4.0
+
+From three quarters of the budget, tasks that make more data than they free are held back, so that those which use it can catch up. Held tasks resume by priority, and `troth status` counts them.
+Loops of spawns are slowed too, and copies of other machines' values are dropped.
+
+If everything left to run is held, Troth lets tasks go one at a time, so live data may fill the whole budget. A task that polls or spins on a lock looks as if it may yet free memory,
+so the held ones then get the last quarter only slowly, over up to 36 hours. Wait on a future instead. A task that was merely slow, and then needs more than is left, fails its job.
+
+A job fails if one value, one task's inputs, or all that cannot be evicted does not fit, or if the disk takes no more:
+
+    out of memory: live data needs 67217088 bytes (64.1 MiB), and the budget is 67108864 bytes (64.0 MiB); raise --memory or add machines
+
+The first size is what it needed when it stopped, and it may need more to finish. The message goes on to name the promises that hold most.
+
+If checkpoints are on tmpfs, they and the job may together take about 94% of the machine's memory, or of its cgroup's limit. One that would not fit is left out, and `troth status` says so.
+If the job grows into their room they are deleted, and a failure may then cost all its work. Other jobs' files, inputs and results are not counted.
+
+- A task that makes values of under 4 KiB in a loop, without spawning, is not held back. It fails the job after 3 s over the budget, or at once if over by both 16 MiB and an eighth.
+- A loop that leaves its readers no worker sends what it makes through the disk. Coroutines that started on its worker cannot run until it ends
+  or awaits, unless they have the hint [`any_worker`](../../docs/programs/api.md).
+- Values that are read in another order than they were spawned in may go through the disk too. Give priorities in the order of reading.
+- Values whose futures form a cycle stay until the job ends.
+- Up to three large buffers that arrive in one value may share memory, which is freed with the last of them.
+- Freed memory goes back to the system by whole pages. Smaller holes, beyond an eighth of the budget, count as live data.
+- An ended job takes about 12 kB in the coordinator until `troth delete`.

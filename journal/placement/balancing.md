@@ -82,3 +82,22 @@ stealing. A system that has begun still gives up only single kernels.
   Its kinds have not been timed when it is spawned, and scattering them blindly would slow a graph of tiny tasks badly. That is reasoned, not measured.
   The cure would be to move a promise's home with a stolen task.
 - Speed is judged by the mean time of a task. A machine that is given longer tasks than the others looks slow, and declines places if it is also the busiest.
+
+## The rules in 0.4.0
+
+A task's **family** is the task and all that descend from it. Each machine learns the mean work of a family, for each task function
+and depth of spawning. A move's **cost** is its messages and bytes: the arguments, the inputs, and the values behind futures that the task
+passes on. A value that many tasks hold is charged to them together.
+
+| Rule | What happens |
+|---|---|
+| Steal | A machine whose queues run low asks its log2(machines) neighbours for an even share, of 256 KiB at first. A task goes if the thief would finish it sooner, by its measured speed and link, and its work is twice the cost. A task counts as more work the longer it waits, or if its function spawns nothing, the longer no task ends. Urgent tasks also go to machines that run later ones. Placed tasks wait four times as long. If round trips are over 300 µs, and its machine is usually under half busy and fully so for under 20 of them, a task that waited for an input or holds a promise goes only if it would wait ten, or forty if the thief rests. Large inputs come from the victim's copies. A team of one machine moves with its first task. |
+| Follow | The tasks that one task spawns form **chains**: each continues one input that no sibling has continued, and runs where that is made. One under 30 µs goes only where all its inputs are. |
+| Deal | After 16 spawns, a chain that waits is dealt a machine, in runs of neighbours, if the work spawned since its last input would last a round trip here, and its work is twice the cost. So are coroutines that hold futures, and a loop that comes again. A loop waits up to 16 trips or 16 ms to time a new function. |
+| Gather | Tasks of 30 µs or more whose bytes are mostly one input of 128 KiB or more meet on one machine for each such value, unless they have a copy. A walk down a structure of futures follows it. |
+| Spread | A family of over six round trips, 4 ms and four times the cost goes to a machine drawn by its first input, while machines lack tasks. |
+| Rest | While the others are [quieter](../../docs/programs/balancing.md) and at most 40% busy, up to half of the machines rest: those that are 1.5 times as noisy as the quietest quarter. Nothing is dealt or spread to them, and chains leave them at the next spawn. It takes about 0.4 s to begin, nine machines of four cores, and a job with no `due_soon` or `due_later`. |
+| Order | If the job gives no priorities, families run and their values travel in the order of their spawns. Those under 30 µs go first, newest first. |
+| Decline | In a job that places tasks, the machines are surveyed five times a second for their round trips, task times and load. A crippled machine declines all its places, while the rest are under half full. It is one that delays a chain about three times as much as the median machine, or up to eight times if cores are few or busy. A slow, overworked machine declines a share to match its speed. Each place goes whole to another machine of the team. `on_machine(i)` and `on_node(i)` are never declined for `i` below the team's size. |
+
+A `pinned` task never moves, unless its machine is lost or it is [stuck](../../docs/programs/long-tasks.md) there. A stolen task's result still lives where the task was spawned, so place the ready tasks of a loop that runs once if their values are large.

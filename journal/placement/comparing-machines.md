@@ -50,3 +50,24 @@ Each is the best of seven timed loops, on a busy 32-core virtual machine.
 | Listing the opened libraries, once in each node's checkpoint | 0.5 µs, and a message if the node is forked |
 | `dlopen` and `dlclose` of a small library | 51 µs, against 40 |
 | `getenv` | 0.2 µs |
+
+## What is compared in 0.4.0
+
+| Word | What it compares | To make machines agree |
+|---|---|---|
+| `glibc`, `libm` | The C library's version, and 36,000 results of its functions | Use one release of the system, and processors that all have FMA |
+| `OPENBLAS_CORETYPE` | The kernels that OpenBLAS chose | `--env OPENBLAS_CORETYPE=Haswell`, or the oldest kind that you have |
+| `OPENBLAS_NUM_THREADS` | Its threads, which it limits to the machine's cores | Ask for no more than the smallest machine has |
+| `dgemm` | The bits of one product, by whichever BLAS is linked | The same, or for MKL `--env MKL_CBWR=AVX2` |
+| A library's name | Its code and data, for every shared library but the system's own. | Install the same package, or link statically |
+| `time_zone` | The offsets of the job's `TZ`, from 1900 to 2050 | Install the same `tzdata`, or give a rule such as `--env TZ=UTC0` |
+| `locale` | The locale that `main` has set | Install it on every machine |
+| `instructions` | AVX2, AVX-512, AMX and the vendor, if the program's code asks for them, or a shared library other than OpenBLAS or OpenMP is loaded. gfortran's `MATMUL` asks. | Ask with `troth::has_avx512()`, where both kernels give the same bits |
+| `estimates` | The results of `rsqrtps` and `rcpps`, if the code has them or such a library is loaded | Compile without `-ffast-math`, and with `EIGEN_FAST_MATH=0` |
+| `eigen_caches` | The cache sizes to which Eigen cuts its products | Include `<troth/eigen.hpp>` |
+| `nodes=joined` | That [a socket or the like](../../docs/programs/api.md) is open at `troth::run` | Open it on every machine, or on none |
+| `order_of_tasks` | The order in which `main` opened libraries that have tasks | Sort their names first |
+
+Copies are matched by file name, or by path if one machine opens two files of that name. So a machine need not open what the
+others do. A task that chooses a library's name by what its machine has is not deterministic. The system's modules for host names, accounts and ciphers are not compared.
+A library that has no build id must stay on disk while it is open, or its copies count as different.

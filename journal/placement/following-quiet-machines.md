@@ -110,3 +110,28 @@ A program that uses only `tile` or `on_machine` now loses only its crippled mach
 
 Flights between two quiet machines have a tenth percentile of 1.0 ms, a median of 3.2 and a 90th of 8.1. The longest on average are those of dense leaves and pivots, which come in bursts. No choice of machines mends that.
 A quarter of the chain's flights touch a machine of the second tier, which is up to 70% busy. Wide strips stay where the first ranking put them, so the noisiest machines of the moment were still a third busy.
+
+## The rules in 0.4.0
+
+Virtual machines share their hosts, so some stall far more than others, and which ones changes within minutes. A job that mostly waits for a chain of tasks
+meets every stall of every machine that the chain crosses. Give such work the places `due_soon(i)`, and work that has slack the places `due_later(i)`.
+
+| Rule | What happens |
+|---|---|
+| Measure | A thread on each machine naps for 2 ms and then computes for 50 µs, over and over. Its **lateness** leaves out its waits behind the machine's own threads, so it is much the same whether the job uses the machine or not. Machines are ranked by their mean over about 3 s, plus a sixteenth of their round trip. |
+| Seat | The quietest five sixteenths of the machines take `due_soon`, and a sixteenth stand by for it. The next half take `due_later`, and the noisiest eighth take neither. The first group grows when it is over 55% busy, and the second at 70%. A machine moves up to the first if it is a tenth better than one there, or up to two fifths if it holds `due_later`. After a restore, those that hold `due_later` begin in the second. |
+| Bind | A place gets a machine of its group when a task, promise or prefetch first names it, and keeps that machine, through a restore too. So following the machines moves no values. Neighbours in a row get different machines. |
+| Agree | Two machines that first use a place just as the groups change can bind it differently. The next survey settles that. |
+
+So number the places in the order in which they fall due, and name each as late as you can. Those that a job names before there is a ranking are bound
+once more, after about 0.6 s.
+Places of a row that are 65,536 apart share a binding, and the higher one decides it.
+
+In these cases both rows are dealt to all machines in turn. In all but the first, the measuring stops.
+
+| Case | Limit |
+|---|---|
+| The machines are alike | The noisiest tenth are not 40% later than the quietest, or 15% once there are groups, and none is crippled |
+| They are all needed | Workers are busy for 50% of the time, or 60% once there are groups; or a machine's budget is half full |
+| They are few or small | Fewer than 9, or one has fewer than 4 cores |
+| The team is not the whole cluster | |

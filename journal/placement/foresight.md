@@ -60,3 +60,9 @@ Prefetching a sighting with its proxy brought that to 0.9 and 1.1, which is 0.3%
 **Carrying more gained nothing.** With values of up to 512 bytes, 8 KiB in all and 64 handles, `catalogue` took 0.36 s for 0.33, and five others did not change.
 
 **Not built: senders that ask for their receivers.** The study's replayer values it at 5% of the H-LU. A stream of values that are too large to be carried still moves one link for each round trip, and only that would cure it.
+
+## The rules in 0.4.0
+
+A task asks for its inputs when it is spawned. If round trips are over 300 µs, a machine also asks for futures that no task reads yet: those in the arguments and inputs of a waiting task that spawns,
+those in a coroutine's arguments and in what it awaits, and those one value deeper. It counts, for each function, depth of spawning and position, how often such futures go on to be read there, and asks for those where most do.
+One task brings at most 512 KiB in this way. Nothing is guessed while memory is short, or in a job that calls `prefetch` or has droppable work.

@@ -96,3 +96,17 @@ keepers now checks the places too.
 - The limit of a quarter vacant was not tuned. Beyond it, and on growth, everything shifts as before.
 - A second loss moves the first one's work again.
 - A lost team of tiny placed tasks that shared memory is split over a network, which could cost more than doubling one machine's load.
+
+## The rules in 0.4.0
+
+Teams and places refer to **logical machines**. At first each machine has one. After a restore it has the same one, even if it also
+loaded a lost machine's values, so only the work of a lost machine moves. That machine's logical machine is *vacant*, through any number of later attempts.
+
+| Case | What happens |
+|---|---|
+| A team has some vacant logical machines | Their places are dealt in turn to its other machines. |
+| A team has only vacant logical machines | It moves to other machines, and the teams of one logical machine go to different ones. A team as wide as a logical machine gets up to eight machines, and a narrower one proportionally fewer. |
+| A machine joins | It takes a vacant logical machine that has its number of nodes. |
+| There is no such logical machine, or over a quarter are vacant | Logical machines are drawn afresh, and most values move to their new readers. |
+
+`this_node()` is the number that `on_node` takes in the root's team. After a loss, it can differ from the node's number in logs and traces.

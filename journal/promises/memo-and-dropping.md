@@ -52,3 +52,25 @@ Each spawn in a scope copies its arguments' table to add a handle. `fib(31)` too
   and ranked its children behind all others. That was so for any program, and a flag now says that the job gives priorities.
 
 Two guards rest on argument alone, since no seed fails without them: an ask does not use an entry of a newer epoch, and nothing is dropped between arming a cut and entering its epoch.
+
+## The rules in 0.4.0
+
+| | |
+|---|---|
+| The table | Is a value, and its copies are one table. Its entries go with its last copy, or at the job's end if one of its own results holds it. If one outlasts the [group](../../docs/programs/groups.md) that made it, that group starts again in the trunk. |
+| A key | Is the function and all of its arguments, compared byte by byte. A future counts by which promise it is, so pass a large argument as one future. An argument cannot hold a promise. |
+| The task | Runs on a machine that the key chooses, with the priority of whoever asked first. It takes no hints, and is never dropped. |
+| A busy key | Each machine asks its home once, and answers its own tasks. |
+| After a failure | Entries are in the checkpoint. A key whose home has changed may get a second task. So may equal values with different padding, in a buffer or an `as_bytes` type. |
+| A key that needs itself | Is a deadlock |
+| The cost | About 1 kB and the key, on each machine that has asked for it. Results may be [evicted](../../docs/programs/memory.md), but keys stay in memory. |
+
+| | |
+|---|---|
+| Order | Droppable tasks run in the order of their spawns. If the spawner has a priority, give each its own. |
+| A running task | Runs to its end, or to its next await. A coroutine is then destroyed, and sees no error. |
+| A waiting task | Lets go of what it waits for, which may then be dropped too |
+| When | Within a few milliseconds, or 0.25 s if the last future was on another machine. A result that another machine has begun to wait for counts as read. Inside four other droppable tasks, a drop may have to pass several times as many levels as lie around it, at a millisecond or more for each that is on another machine. Needed steps that were marked droppable count as levels. |
+| Never dropped by itself | A task that is given a promise, as by `spawn_split`; a [group](../../docs/programs/groups.md), though a library's stages form none here; and what a task leaves running once its result is set |
+| Groups | Marked tasks that have their inputs run in the trunk, once droppable work has kept them waiting for half a second. So does a group whose results hold futures while it has such work. |
+| What can vary between runs | `tasks` and `unread_errors` in the report, and whether unneeded work crashes or deadlocks |

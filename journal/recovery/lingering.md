@@ -74,3 +74,21 @@ Every simulated attempt that ends now lingers, and threads are parked at any ato
 - A group of several machines still restarts its running tasks when it loses one.
 - A job that gives way to an urgent one stops its tasks, even on machines that it keeps.
 - `cpu_seconds` leaves out what a task spends while it lingers.
+
+## The rules in 0.4.0
+
+When a job restarts, a task on a machine that stays in it *lingers*: it ends in its old process, and the new attempt takes its value or its error. So it runs once, however many other machines fail, leave or join.
+Meanwhile it keeps its worker and its share of the budget, and `troth status` says so.
+
+| A task starts again if | |
+|---|---|
+| It is not plain | It is a coroutine, holds a promise, returns a future or a value that holds one, is of `spawn_split`, droppable or a memo's, or runs in a group. |
+| It has an effect | It spawns or calls `ready`, before the loss or after. |
+| A checkpoint would [wait for it](../../docs/programs/long-tasks.md) | Or the job has `--no-checkpoints`. |
+| Its inputs differ | The new attempt gives it other bytes, as when they come from the clock. |
+| Its machine stops it | By a hold, an urgent job, that machine's drain or loss, a stuck task, or a catalog that has gone back |
+| Memory is short | The old process has over half of the budget in small values, or the new attempt does not fit beside it. |
+| Another task cannot be parked | A running task that may not linger is stopped where it is, by the signal `SIGRTMAX - 3`. That is refused if the program has threads or child processes of its own, or a lock on a file. |
+
+A parked task keeps its mutexes and sockets until the lingerers have ended. So these then get 5 minutes, and four times as long after each time that was too little.
+Split a task that cannot linger, if it is longer than the time between failures.

@@ -84,3 +84,66 @@ On 70 stand-ins the coordinator was killed, and every survivor kept its processe
 - **A loop of `hmatrix::factor` has no groups yet.** The runtime keeps a factor and its solves in one group. But a program that keeps `lu` would have its factors copied out, and nothing can tell their size beforehand.
 - A slow group moved only when another had finished. [That has since changed.](slow-groups.md)
 - The loss of the machine that holds the trunk's copy restarts the trunk's nodes on the root's machine. No group stops.
+
+## The rules in 0.4.0
+
+- Small groups share processes, up to 256 at a time, so as to fill a machine's cores for about 4 s, or 16 ms for each machine of the job if that is more.
+- Groups that are given just the same futures share one copy of their values. Up to 16,384 groups are written out at a time, and only four for each machine once their files take a budget of the root's disk.
+
+| Marked tasks run as if unmarked when | Which |
+|---|---|
+| The job has one machine and no group whose result it has yet to save, or runs directly, or with `--no-checkpoints`, `--trace` or `--resume` | All |
+| They are spawned inside a group, or there is only one group | Those |
+| Their arguments hold a `promise` or an error, exceed an eighth of a machine's budget, or have a future that stays unset | Those |
+| A group would [fail as a job](../../docs/cluster/guarantees.md), has a result of over an eighth of a budget, or has been stopped 20 times and for ten minutes with no progress | That one, and any that share its processes |
+| Three more have gone that way than have finished, or one runs out of memory | All from then on |
+| The results would fill half of a budget, or the trunk runs short of memory and can evict no more | All from then on |
+
+In the last three cases those groups start again in the trunk, so every error is found and worded as in any other job. `groups.handed_back` counts the first, and the log of the root's keeper says why. `groups.given_up` explains the other two.
+
+| When | Then |
+|---|---|
+| A machine is lost | Its group goes on from its last checkpoint, on the next machine that is free. One of several machines goes on with the rest. |
+| Every copy of a group's checkpoint is lost. A group keeps two, in two failure domains if its job has machines in two. | That group alone goes back to its start, at once |
+| The root's machine or the coordinator is lost | The trunk restarts, and finds its groups still running, whichever machines load its checkpoint. Until then none starts or commits. |
+| The catalog [has gone back, or may have](../../docs/cluster/catalog.md), as when most of its holders restart at once | Every group stops. One that the trunk asks for again goes on from its checkpoint, if the catalog has every write that it had then. Otherwise it begins again. |
+| The root's machine has not heard another for about 10 s, though both are up | That one is told through the other keepers to stop its group, which then goes on elsewhere. After a change of the root's machine, no group starts or commits until then. |
+| A machine gives its group under a third of its CPU, while most give theirs over 60% | Once no group is queued, that one moves to an idle machine, or else changes places with the group that is furthest ahead |
+| A machine has been slow with its earlier groups | It gets none of the last, if a busy machine would end it sooner. |
+| A group lags for another reason | It moves to an idle machine, up to three times. None of these moves stops a task that has run for 2 s. |
+| A task is [stuck](../../docs/programs/long-tasks.md) in a group | That group alone is stopped, and goes on elsewhere |
+| The machine that holds the trunk's copy is lost | Another takes its place, and has a copy from the next checkpoint on |
+| A machine joins | It is given a group, with no restart. If none is queued, a group that has less than its share [grows](../../docs/cluster/giving-way.md), and so does a busy trunk. |
+| A machine retires, has notice, goes to another job or is avoided by the trunk, or the job is held | Its group makes a [final cut](../../docs/cluster/giving-way.md), and goes on elsewhere or later. Until it has saved again, the coordinator keeps two copies of that on machines that stay. |
+| The trunk makes a machine sit out, as for a full disk or broken links | Its group goes on elsewhere from its last checkpoint |
+| The job is left with fewer than its `--machines MIN:MAX` | Every group makes a final cut, and the job waits |
+
+A group starts again only when each machine that ran it has stopped it, or has been given up.
+
+The more groups run at once, the less a loss matters, so the rarer are their checkpoints. Each beyond 16 adds 0.5 s to the least interval, up to 60 s.
+`TROTH_CHECKPOINT_MS` overrides that.
+
+## The parts in 0.4.0
+
+A group is a function from bytes to bytes. The trunk writes each to a *bundle*, a file that names nothing outside itself, and asks for it by its hash.
+The result is a bundle too, and enters the trunk within one epoch. So any run may answer, and a trunk that was rolled back
+just asks again. That is why [G1](../../docs/cluster/guarantees.md) holds, and why no step needs the catalog. A result that comes during the trunk's final cut is kept for its next attempt.
+
+| Part | Where | Job |
+|---|---|---|
+| `runtime/job/groups` | The trunk's first domain | Withholds marked tasks, bundles them, and opens their results |
+| `runtime/job/sole_holder` | Every domain of the trunk | Tells the first whether anything else holds a withheld task's result, if a restore has put its home elsewhere |
+| `runtime/job/group_run` | A group's first domain | Spawns a bundle's tasks, and bundles their values |
+| `keeper/groups/dispatcher` | The root's keeper | Has links to up to 32 *foremen*, which pass on the orders, reports and bundles of the other machines. Its `GroupPlan` places groups, commits their checkpoints and restarts them. |
+| `keeper/groups/hand` | Each keeper | Runs one group as an ordinary attempt, and holds others' checkpoints. It tells a new dispatcher what it has. |
+| `keeper/coordinator/attempts/job_crew` | The coordinator | Names the *crew*, which is the machines that the job holds |
+
+After a second in which it only waits for groups, the trunk makes a final cut and goes on with one machine, if it takes under a quarter of that one's budget.
+It first lets its long tasks end. It returns to all of them once it has had tasks queued for a second, or does not fit. Its [long tasks](../../docs/programs/long-tasks.md) then linger, or start again.
+
+A large job does not depend on all its machines staying up until then:
+
+- On over 32, a trunk that has done under 20 ms of work for each, and emitted no file, starts again from its root, on one machine, as soon as it has groups. Those go on. What it printed is in the log twice.
+- Once faults have wasted 200 machines' starts with no checkpoint between, the next attempt begins on one machine, with all the others as its crew. Among 1,000 that takes one loss.
+
+On its one machine, `troth::machines()` and `nodes()` still count them all.

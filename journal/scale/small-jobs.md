@@ -30,3 +30,11 @@ overriding a site's policy is not ours to do. After that come six writes to the 
 | 16; 8 | 240, 244 ms | 181, 212 ms |
 
 Both aims are missed.
+
+## The aim for more machines
+
+More machines should never make a job over 20% slower. [Version 0.2.0](../main-job/earlier-figures.md) **missed** that for jobs of under about half a second, because
+starting and ending a job took 0.1 to 0.2 s longer on several machines than on one. `python3 bench/more_machines.py` repeats the measurement.
+
+Simulator tests hold these within 20%: a serial loop, flat graphs of 0.2 to 500 µs tasks, a slow machine and thin links.
+A place is obeyed even for a tiny task, so hints that scatter such tasks can still make a job much slower.

@@ -66,3 +66,32 @@ Several connections for one file have not been tried.
 
 - The helper that moves bytes through a socket counted items, so a request of 24 bytes went as one byte.
 - A whole result has the same hash in each attempt, so a second attempt needed no more room. Segments differ, and at first stayed until the job ended.
+
+## Segments and shared folders in 0.4.0
+
+If the `pieces` of a submitted job's files have over 64 MiB in all, each machine writes those that it has to a *segment* on its own disk. A second machine takes a copy.
+The result's *head* has the text, each file's `bytes`, and where the rest lies. No one file has such a result, so save it with `troth result`.
+In the report, each of `result_copies` has the `head`, and its `path` is the folder that the head lies in. `result_segments` has `{hash, bytes, machines}` for each segment.
+There are at most 1,025. Pieces of a machine that has under 1 MiB of them go to the first machine's.
+
+Each segment has the [guarantees](../../docs/cluster/guarantees.md) of a whole result, on two machines of its own. So:
+
+- A result is lost if both holders of any one segment are lost before either is replaced. [Failure domains](../../docs/cluster/operations.md) keep those apart.
+- A stopped cluster gives it only from a folder that has all the holders' folders below it.
+- A machine that is lost before its segment has been copied sends the job back to its last checkpoint.
+
+`troth run` keeps every result whole, since its cluster ends with the job.
+
+With `submit --out DIR`, the job waits until its files are also synced in `DIR`, where they get their names once all are whole. Each holder of a segment writes its own bytes, and reads them back.
+If one cannot, a holder of the head writes everything. So a folder that is not shared gets the files on that machine alone. They [spare the job's inputs](../../docs/programs/api.md), and belong to the keepers' account.
+
+The report's `out` has the `folder`, that `machine`, and an `error` or "". If every machine that tries is refused by the folder, the job is done without it. After any error, `wait` says why and exits with 1, and `troth result` fetches the files.
+The cluster keeps its own two copies until `troth delete`.
+
+| If | Then |
+|---|---|
+| A machine that has a file is away | The job waits for it. An emitted file that is lost is named, and the others are written. |
+| The folder refuses the files | Machines try for a minute, or for 15 s if it is missing. `waiting` has the cause. |
+| A writer hangs | Another takes over after 20 s, and a second more for each 5 MB or 20 files. That wait doubles each time. |
+| The job is cancelled | It is shown so once its drafts in `DIR/.troth-LIFE` are gone, and writes nothing afterwards. If the folder hangs on every machine, it waits only for a writer that is silent or is naming files, and the drafts go later. |
+| The cluster is a [copy](../../docs/cluster/catalog.md) | Jobs that came with the copy write nothing, and get an error. |

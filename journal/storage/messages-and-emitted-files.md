@@ -64,3 +64,22 @@ A turn has about twenty round trips, so on a network of 2.5 ms it cannot meet th
 
 At first the final cut of `troth run --resume` wrote the emitted files from the keepers' folders. A SIGKILL skipped that, and so the next run, whose checkpoint counted them as emitted, ended well without them, or beside older files of their names.
 Holding a checkpoint back until the command has written its files would tie commits to a client. Instead the keeper leaves each envelope in `--checkpoint-dir` before the task goes on, and the next run writes what `--out` lacks. That costs a third copy and two syncs for each file, only with `--resume`.
+
+## The parts and special cases in 0.4.0
+
+| Step | Where |
+|---|---|
+| Each call spawns a task. When a worker first takes that up, it only writes the value to an *envelope* on the disk, or asks for the message. The task then lies in no queue. To a checkpoint it has not run, so a later attempt asks again. | `runtime/task/letters`, `runtime/job/mail`, `aftermath` |
+| The machine's keeper checks its copy of the program, and posts up to 64 files at a time to the coordinator. The root's keeper waits there for messages. | `keeper/node/attempt_mail`, `mail_carrier` |
+| The coordinator has two machines sync them, at once, and then adds their names and checksums to a *page* in the catalog. Only then does anyone hear of them. A page's files have the same holders, and are copied again as a result is. | `keeper/coordinator/mail/mailbox`, `mail_desk` |
+| A reader waits at the coordinator, and fetches from a holder | `cli/correspondent` |
+
+| Where | Notes |
+|---|---|
+| [Groups](../../docs/programs/groups.md) | Any run of a group may emit its files. A group that has had nothing to do but wait for messages for 6 s in all starts again in the trunk. |
+| `troth run` | To send, give it `--dir`, and ask `troth jobs` for the id. If the job [starts again for its standard input](../../docs/cluster/operations.md) it keeps its messages, and `send` is refused only in between. |
+| `troth run --resume` | Each message and emitted file also stays in `--checkpoint-dir` for as long as the job can resume. A run that [goes on](../../docs/cluster/launching.md) has them all, and writes those that its `--out` lacks. To send, give as `--dir` the folder `troth-run-*` in `--disk` or `TMPDIR`, or `troth-slurm-*`. |
+| `submit --out` | A machine writes the emitted files there too, once the job is done. `--input NAME=@JOB/FILE` reads only the files of a result. |
+| A direct run | Files go to `TROTH_OUT` or the current folder. The messages are the files of the folder `TROTH_MESSAGES`. Move each there once it is whole. If the two folders are one, it fails the job to emit over a file with other bytes, or to receive a name that it has emitted. |
+| A job that is [set aside](../../docs/cluster/catalog.md) | `troth result` of that name writes its emitted files, and a running cluster replaces no file with them. A name that has two contents gets eight digits in front. If an earlier release made the result, only a stopped cluster gives those, and a running one exits with 1. |
+| A stopped cluster | `troth result` writes the emitted files that its folders have. A result says how many there are, and the command exits with 1 if any is missing. Without a result it always does, and replaces no file. |

@@ -67,3 +67,17 @@ A worker takes what was dealt to it after its own newest spawn, so that it runs 
 | Move values to the disk | The real cure, for this and for a node of one worker |
 
 A lock that is held across an await can now hang a job that had enough workers to get by. With a `std::mutex` that was undefined already, since another thread unlocked it.
+
+## The rules in 0.4.0
+
+A coroutine [keeps the worker that starts it](../../docs/programs/api.md), so the workers of a node share out the starts.
+
+| Rule | What happens |
+|---|---|
+| Deal | A worker whose newest coroutine is still waiting, and is a sibling of the next or has spawned nothing, gives that next one to the worker that has the fewest. A function whose coroutine has just ended within 0.5 ms is left to stealing. |
+| Step aside | A worker that has coroutines gives a task of 1 ms or more, or of a function that has not been timed, to an idle worker that has fewer. |
+| Take back | What was given to a worker that is held for memory, or stays busy for 10 ms more, goes to any idle one. |
+| Resume | A worker's ready coroutines take turns, before its other tasks of equal priority. They go before more urgent tasks too while another worker is idle. |
+
+Starts are balanced by number, and not by work. Coroutines that start while the other workers are in long tasks all stay on the free ones.
+For a few long, uneven coroutines, give the hint `any_worker`, or let them spawn their work as plain tasks. `troth-bench walkers` shows the difference.

@@ -64,3 +64,35 @@ The last form was not timed on a quiet machine, nor were its parts timed alone. 
 
 `empty` is still far from 0.7 of oneTBB's. Its atomic updates are 19% of the samples, and the floating-point mode about 10%. Without any of either it would be at 0.85, and the rest is flat.
 So the target needs fewer objects for each task: it now has a record, a parcel of arguments, a cell and a parcel for its value.
+
+## The rules in 0.4.0
+
+A checkpoint saves a running task as not yet begun, and a running coroutine as it was at its last await. So a failure costs the rest of the job only what it did since the checkpoint.
+
+What the task had spawned and set is kept, with all that followed from it. The next run must do the same, and nothing happens twice.
+If it does otherwise, the job starts again from its root, and its history names the task. That happens to one that passes on the time, or bytes that it never wrote beyond the first 256 KiB of its new buffers.
+
+A checkpoint does wait for a task that:
+
+| Has | Unless |
+|---|---|
+| Spawned, set a promise or called `ready` | It is a coroutine, or its function usually takes 1 ms or more, has yet to be timed on that machine, or has lately held up a checkpoint |
+| Done much of that | Hashing it takes under a hundredth of the task's time, and it has made under 65,536 promises. A coroutine or an untimed function may always spawn 4,096 times, or pass on 4 MiB. |
+| Overwritten an argument's buffer with `writable` | It got a copy, as it does if memory is plentiful, and its function is untimed or takes a hundred times as long as copying |
+| Allocated or sent while memory was short | It is a plain task that took no buffer by value |
+| To wait for memory | |
+
+A task *shows progress* while it spawns, sets or awaits, reads or writes, or takes a twentieth of a core. The program's own threads and child processes count for a task that may be waiting for them.
+Such a task is never taken for stuck, however long it runs. One that shows none is stopped, with the rest of its attempt and every process that its tasks have started, and then starts again:
+
+| While | After |
+|---|---|
+| No task of the job or group runs, sleeps, waits with a time limit or waits for a lock on a file | 10 s |
+| Some do, but none that shows progress is 10 s old | 5 minutes |
+
+Each stop makes both times four times as long, so a task that only waits long does end. The job's history names the task and the machine, and a group's stop counts as `moved`.
+The job then does without that machine for 30 times as long as the task had waited, if it can get enough others within 3 s. Other jobs go on using it.
+
+That holds for pinned tasks, for a coroutine's replay, and with `--no-checkpoints`, where the job starts from its root. A direct run stops nothing.
+
+A task holds its job up for ever, as [`troth why`](../../docs/programs/debugging.md) shows, if it computes or writes for ever, or is stuck on every machine that the job can use.

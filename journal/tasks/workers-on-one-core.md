@@ -34,3 +34,9 @@ The same move takes a worker back to its NUMA node. Each node has a share of the
 A first touch by the right worker would not do: one thread prepares fresh pages, and any worker reuses any block. `libnuma` would have been one more library for every program to link, for two system calls.
 
 No machine that we have has two NUMA nodes. **So this is tested only on a described topology, and no gain or loss has been measured.**
+
+## Affinity in 0.4.0
+
+Workers may use every CPU that the process was given, as by `taskset` or Slurm, or that `main` has chosen with `sched_setaffinity`.
+They are not pinned, but one that finds another on its core moves. If they are too many for one NUMA node, each returns to its own when it wakes or is idle,
+and their memory is interleaved unless `numactl` has given a policy. That has not been timed on such a machine.
