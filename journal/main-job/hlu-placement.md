@@ -67,3 +67,19 @@ A hill climb of about 400 runs over 30 parameters found nothing more than 4% bet
 The last chain is mostly a row of 128- and 256-row low-rank blocks. Each costs a trip to the pivots' machine and one back,
 and up to three more because its product cannot subscribe until the rank test is known. Unfolding before the test, and
 voiding the tasks on a split, would save about one trip a block. That is reasoned and was not built.
+
+## The hints in 0.4.0
+
+| Hint | Rule |
+|---|---|
+| Priority | Smallest row + column first. Unfolding runs 2,048 ahead of that. |
+| Place | By strips of rows, L and W on neighbouring machines in turn. A product or solve runs where its block of the factor is, so only thin matrices travel. |
+| Strips | 256 rows (512 on up to 4 machines or from 32 cores each, and 1,024 from 64 cores) for blocks up to that size, and 4,096 rows for larger ones. Sums of blocks up to 512 rows stay on one machine, and so do the products and solves of leaves, and of near blocks up to 128 rows. |
+| Machines | Narrow strips are [due soon](../../docs/programs/balancing.md), and wide ones later. On over 8 machines, a small block over 8,192 rows below the diagonal goes with its wide strip, unless there are tiles. |
+| Tiles | On 48 or more machines of one core, strips have 128 and 1,024 rows, and only leaves keep their products and solves. A narrow strip takes five machines: one for its pivots, and two for each factor, in alternate tiles of 128 columns. |
+| Team | One system is placed on at most 128, or one for each 8,192 unknowns if that is more. |
+| Near blocks | Those that begin within 2,048 rows of the diagonal (1,024 with tiles). |
+| Lookahead | On more than one machine, a block of up to 512 rows opens all that is below it at once. Its solves and products start on the guess that no rank test fails, so their tasks have asked for their inputs before those are made. Sums wait for the tests. A wrong guess runs a kernel whose result nobody reads. |
+| Prefetch | `troth::prefetch` asks for each small term, and for the inputs of a sweep that awaits a rank test, before their readers exist. |
+
+[`troth-hlu-sim`](../../docs/internals/testing.md) estimates a placement's time and traffic without a cluster.

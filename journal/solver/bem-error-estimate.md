@@ -42,3 +42,22 @@ Dense solves on a sphere of 1,280 triangles, against the series. The defect D is
 The fourth column needs no product, but it is as large for a sound solution on a thin body. The third is an error in its own right, so it is reported.
 It dips just below a resonance, where the computed solution lacks the resonant mode; a second column, the solution times a slow phase, fills the dip.
 Solving rightly there would need interior points (CHIEF) or a combined equation. Neither was built: for a right-hand side of the user's the equation has no unique solution.
+
+## What the check costs and shows in 0.4.0
+
+A small residual proves little: on a graded mesh, 2e-5 can hide densities of the wrong sign. So each solution is corrected against the uncompressed matrix, and if that does not converge, the matrix is factored again with more digits.
+This check takes time in proportion to N², and longer than the factoring from about 65,536 unknowns.
+
+| Figure | What it estimates | The job fails past |
+|---|---|---|
+| `error` | σ's relative error against a dense solve of the same system. It is no bound, except [with `--serve`](../../apps/hmatrix/README.md), and a cell of very low density may be further off. | The tolerance |
+| `residual` | ‖f − Aσ‖ / ‖f‖, from a sample of rows | 10 × tolerance |
+| `quadrature_error` | How much σ would change if every integral were exact, averaged by area, so a small part may be further off. It is about 1e-3 for Laplace, and a few percent at five cells to a wavelength. The built-in seafloor has none. | `--max-quadrature-error` |
+
+None covers the step from the true surface to flat cells: to measure that, refine the mesh and compare. The field's relative error is larger where the cells' potentials cancel.
+
+The equation is singular at frequencies where the inside of a closed surface resonates. Near one, the job fails and names it. For a sphere of 1,280 cells the first such band is 1% wide, and a finer mesh narrows it.
+Further off, only a right-hand side that excites the resonance fails.
+The job also fails if a solution is more than 1 / tolerance times its right-hand side.
+
+[Performance](../../docs/performance.md) has the solver's times. `bench/solver_shapes 524288 "1x32 OPTIONS"` times a shape of cluster, and `bench/hmat_oss/compare` runs hmat-oss beside it.

@@ -64,3 +64,23 @@ Troth's residuals were 2e-8 and 7e-9, and hmat-oss's 4e-5 and 6e-5. tests/python
 | Compile only the dozen tasks that read the kernel | An estimated 0.3 s each, over the 2.6 s of any program |
 | Pack the kernel into bytes | A kernel with a large vector would be decoded by every task, and a replay would compare its padding |
 | **`troth::any`, which writes and reads through the kernel's own codec** | 2.9 s to compile the example and 0.6 to link it. The kernel is borrowed and shared as before. |
+
+## The proof and the readings of the kernel in 0.4.0
+
+`factor` and `load` also compress the matrix far more finely than the factors, and keep that. From the products of every entry with 64 random vectors they bound the error that the two can leave
+for any right-hand side. The adjoint is tried with its own products and substitutions. A saved file holds no proof. A solve is then usually two substitutions and one product, and never calls the kernel.
+
+| Case | What happens |
+|---|---|
+| The usual one | The operator takes about twice the factors' memory, and more if the matrix is ill-conditioned. The proof's time grows as N², and passes that of the factors at about 10,000 points. |
+| `many_solves = false` | Neither is spent, and each solve reads the kernel again, at 10 to 100 times the cost. It suits a single solve, or a job that only saves. |
+| No proof can be had | Likewise. That is so for an uneven matrix, below a tolerance of about 1e-10, for a condition near 1e13 times the tolerance, and for a kernel with noise in its last digits, such as one computed in floats. |
+
+Nothing is assumed of a kernel: it may have a compact support, jumps or spikes, and points may repeat. So every entry is read: once by `factor`, once or twice for
+the proof (without one, once for each step of a `solve`), and once by `save` or `load`. Memory grows as N log N, but this time grows as N²,
+and passes that of the factoring at 10,000 to 20,000 points.
+
+The first factors are then made from samples of the far blocks, which saves one of those readings. Every check still reads every entry at any size, so the declaration
+cannot spoil a result. If samples miss what matters, as they do in a kernel whose range is near the points' spacing, the matrix is factored again from every entry.
+
+A file from 0.3.0 or earlier may have no hash of the far entries. `load` then tries its factors on every row. They are an error unless they fit within the tolerance, or within four times what new factors from samples do.

@@ -60,3 +60,19 @@ It passes 10% at a tolerance of 1e-4. Tying it to the tolerance would refuse eve
 An unlabelled row of maxima passed for a point, because the last corner of a flat grid is one too. Asking about both would give every flat grid an option.
 So such a row is a question unless three other points make a rectangle with it. Extremes must then match in full: with rounding, the `1` that ends a line of `0.8`, `0.9` is their maximum.
 A first row of `1,2,3` is a question, as `0,1,2` was. What is left has the very bytes of data, and is stated among the conditions in docs/cluster/guarantees.md.
+
+## The formats and the result line in 0.4.0
+
+| Format | What is read |
+|---|---|
+| Gmsh 2.2 and 4.1, text or binary | Triangles and quadrangles of order 1 or 2, by their corners and in the file's order. A quadrangle gives two cells. Other elements, repeated faces and faces between partitions are skipped. |
+| ESRI ASCII grid | Two triangles between each four heights, row by row from the north-west. It may have corner or centre origins, `cellsize` or `dx` and `dy`, and a `NODATA_value`. |
+| XYZ | Three columns, or those that a header names as x, y and z, or easting, lon, depth and the like. A row of units may follow. The cells are the Delaunay triangles, less slivers along the edge, and span any gap that has no no-data points. A duplicate point is an error. |
+| Right-hand sides, as `.npy` or CSV | A row for each cell, or for each point, in which case a cell takes the mean of its corners. Numbers may be whole, real or complex. In CSV that is `1+2j`, or two columns such as `Re(p)` and `Im(p)`. Row labels as pandas and R write them are skipped, but numbered ones must be in order, and Gmsh's tags in the mesh file's order. |
+
+A cell's size is the root of its area, or half its longest side if that is more. The 1/r part is integrated exactly near a triangle. Further off, and on the built-in seafloor, a cell acts from its centre.
+
+The result is one line. Its `digest` is the XXH3 of `solution.npy`, its [errors](../../apps/bem/README.md) are the worst of all solutions, and its sizes are those of the first system's factors, if `hlu` solved it.
+`from_splits` counts blocks whose parent passed `--max-rank` or a quarter of its rows. `method` is the one that gave the solution, or `both` in a sweep.
+
+    residual=3.29e-08 digest=23272425bacd5c3a unknowns=131072 systems=1 factor_bytes=598457856 blocks=19714 from_splits=16 largest_rank=51 error=1.7e-05 corrections=1 method=hlu
