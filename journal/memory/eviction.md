@@ -53,3 +53,12 @@ Whether that was the cause is not known. On four workers the two builds did not 
 - A recall waited for peers to finish reading other values, so that those could go. But a pull waits for another that brings a buffer which both share, so the job hung. It now waits 1 s.
 - A restore read the cold arguments of every pinned task back at once to send them, and 32 MiB failed a budget of 8. Workers now send them under the usual credit.
 - The steward was suspected of costing a simulated trap its restores. In 3,000 seeds there were 3,590 with it and 3,568 without: 60 seeds were too few.
+
+## Stubs, pins and recalls, in 0.4.0
+
+A block on the disk has a *stub* in memory, with its name, its size and its place in a file of checked records. That file is a checkpoint's, or else the domain's own.
+To evict a value is to point its slices at stubs. Its head and handles stay, so weights and cuts do not change, and a restore makes stubs without reading their blocks.
+
+A task pins a large value by adding a reference, with no lock, and reads it back itself if it is cold. A peer tells the home when it has finished reading one, so the home
+knows when none is. It then puts a cold head in the window, and whoever gets that *recalls* the value before it pulls. One thread, the *disk worker*, evicts, answers recalls
+and rewrites files that are mostly dead. memory.md has the rules.

@@ -109,3 +109,36 @@ That shows what the runtime could gain by sending a loop's tasks that way. It wo
 The miss is the loop's: one machine sends 1,500 packets of tasks, at 5 µs each. Sending placed tasks down the overlay would cure it, at three more hops for each. That was not built, since a program can spawn by a tree.
 
 With one worker, early readers seemed to take 20 and 333 ms. A value of 1 KiB took as long. The likely cause is that the simulator charges a busy machine for all its packets when its task ends, and the producer's task lasts 2 s.
+
+## The tree and its bounds, in 0.4.0
+
+However many of its tasks wait for a value, a domain attaches once and is sent one copy. Nobody polls remote memory.
+
+| Domains | The home serves | Then |
+|---|---|---|
+| Up to 17 | A reader for each domain, and more if there are under 8 | Each domain once more |
+| 18 to 64 | Its first 11 readers | Its 4 children in the overlay, once each |
+| More | Its first 7 readers | Its 8 children, once each. A reader whose handle is *wide* goes to the overlay first. |
+
+The overlay is a fixed tree, rooted at the home. A relay attaches once for all its children, and their releases go up the same way.
+A copy that came by it is *anchored*: it stays until a notice comes down the tree to say that its promise is freed. If a relay's window is taken by another value, its children ask its siblings.
+Under `--transport tcp` on several machines it is a tree of machines with a tree of nodes in each, both of radix 4, so it takes a value to each machine once, and a home has 7 direct readers.
+
+A handle counts its steps: the k-th domain that a holder sends it to is k steps further on than the holder. It is wide
+at 7 steps. So at most 63 domains ask the home first if it spreads by a loop or by a tree of spawns. A value that holds it counts as one such domain,
+and that value's k-th reader adds k − 1 steps. It is wide in any value that came by the tree.
+
+A victim *lends* its copies of a stolen task's inputs of 16 KiB or more, in a relay's window, for 16 round trips and to at most 7 thieves. One that finds no value there asks as usual.
+
+A value over 1 MiB is fetched in pieces of 256 KiB, 16 at a time. A relay offers it while it is still
+arriving, and each child fetches at its own pace.
+
+Readers may come and go for a value's whole life. While half of each budget is free, these hold:
+
+| What | Bound | How |
+|---|---|---|
+| Copies that a domain sends in an attempt | 16, or twice the domains less one among 9 to 17. The simulator checks this for every seed. | The home counts its readers, and an anchored domain never asks again. A copy that holds futures is cached as a *husk*, which keeps none of them alive. |
+| Releases that a domain is sent | Up to five from each domain. Then, from each child, one in 4 s, or in 0.25 s if that child is idle or passes on its own children's. | A proxy keeps its weight longer each time that it comes back, and then releases by the tree. |
+
+So a value that was read again and again may be freed some seconds after its last reader. With less room, a copy that is evicted is sent again,
+and a relay that has no room for a value sends its children to its own parent, which then serves more.

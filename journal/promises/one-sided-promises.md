@@ -49,3 +49,57 @@ On 8 real machines of 8 workers one run took 23.5 µs a wait, where 0.2.0 had ta
 - The last reader of a value may move it into its own result, if the value is set and dies within one epoch. But another reader could already have run in the next epoch, and so be in the checkpoint
   without its input. That fault was older than the chains, and ended one run in 3,000 as a deadlock after a restore.
 - Making room after a value had been allocated, rather than before, took a receiver 3% past its budget.
+
+## A value's way, in 0.4.0
+
+Peers cannot reach cells or the heap. A promise that they know has a 64-byte *window* at its home, and they post chains
+of operations on its words. Any worker of any node posts with no lock. This is one value's way from its set to a remote reader:
+
+| Step | Thread | Operations | Trips |
+|---|---|---|---|
+| Attach | The first to wait on the proxy | `fetch_add(attaches)`, which checks the generation; `fetch_add(lent, x)` for a random `x`; `enlist(waiting, me)` | 1 |
+| Late read | The home's agent, in the same chain | If the list was closed: `fetch(source)` | 1 back |
+| Set | The setter, at the home | Writes the value out once, stores `source` and swaps `waiting` for "closed". For each reader on it: `deliver(source)` | 1 |
+| Set from elsewhere | The setter | `deliver` to the home, whose completion sets as above. A placed task travels in the same way. | 1 more |
+| Wake | Whichever polls at the reader | The completion names the proxy. It makes proxies for the value's handles, and queues the tasks. | |
+| Pull | The same | Above 1 MiB only the head has come, and ranged `fetch`es bring the rest | 1 round trip |
+| Release | The last to drop a handle | `fetch_add(releases)`, which checks the generation, and `fetch_add(weight, mine)`. A chain has up to 11, and a notice that lists them. It waits 20 to 250 ms to share a packet, and a tiny value's waits up to 10 ms more to share a chain. | 1 |
+| Free | Whichever polls at the home | If the weight is zero: settles `lent`, and clears the window for its next generation | |
+
+- **Weights count handles.** Each task or set that names a promise moves a random weight, modulo 2^64, from sender to receiver. The home frees the cell when its own is zero.
+  A false zero has a chance of 2^-64 an update. Copies outlive their weight, in a cache.
+- **A handle leads straight to its cell** in the domain that made the promise, since the address names the slot. Elsewhere an index has one cache line for it.
+  What the protocol needs lies in the cell itself, under a lock of its own, and batches of handles and completions are [prefetched](remote-wait.md).
+- **Futures inside a value** cost no operation. A reader gives handle *i* the weight `x` × *m*(*i*), for a fixed odd *m*, and the home later subtracts `lent` × *m*(*i*).
+- **Tiny values are carried.** The image of a value or a task has up to 15 that it reaches, if they are set and no peer has heard of them. So a list costs one attach for 16 links.
+- **A handle of a small type may leave attached.** When a task takes a promise's first handle away from its maker, the home *subscribes* the likely reader, and the set delivers to it with no attach.
+  That is the task's domain for an input or a coroutine's future, and the maker if it keeps a future and sends the promise to its home, as a long loop of spawns does with their results.
+- **A home in another domain** needs a window before any message. Each domain has a lease on up to 2^20 at every other, and 2^26 in all. When one is all in use, the maker becomes the home.
+  Pages of spare windows go back to the system.
+- **A hot value** goes down a tree of relays, which have windows too. A relay's first attach waits for code above the agent.
+- **A large structure of futures** is published 4,096 values at a time. The first attach to a window at that edge also tells the home, which publishes the next.
+- **Waves, credit, load reports and a restore's claims** are messages, which the housekeeper answers. The report's `remote_operations` counts them beside the atomics, puts and gets.
+
+## On a card's verbs
+
+No RDMA transport has been built. A card could carry chains as sends for this same agent to apply, with true reads for bulk. It could also do without an
+agent: `--plain-verbs` makes the simulator lower every chain, with the sender taking one step for each round trip.
+
+| Step | Lowered to | Round trips |
+|---|---|---|
+| `get`, `put`, `fetch_add`, `compare_swap` | The same verb | 1 |
+| `swap`, or any change with a generation | A read, and compare-and-swap until it holds | 2 or more |
+| `enlist` | A read; then a write to a leased node, with a compare-and-swap fenced behind it | 1 if closed, or 2 or more |
+| `fetch` | Reads of the value's header, its table and its pieces | 2 or 3 |
+| `notify`, `deliver` | A send | One trip |
+| Branches, `answer` | The sender's own work | 0 |
+
+The promise tests and the H-LU pass that way. These are simulated, by `troth-hlu-sim --cluster KIND --machines 8 [--plain-verbs] -- --profile small`:
+
+| Network | Seconds with chains | With plain verbs | Packets, times as many |
+|---|---|---|---|
+| `rdma` | 0.73 | 0.73 | 10 |
+| `ethernet` | 0.79 | 1.24 | 8 |
+| `virtual` | 2.21 | 12.0 | 12 |
+
+A card's atomics would have to be atomic with the processor's (`IBV_ATOMIC_GLOB`), and the sparse heap would need on-demand paging.

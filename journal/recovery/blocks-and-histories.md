@@ -46,3 +46,10 @@ In the simulator, 200 tasks and 100 values that share 2 MiB over three domains m
   the history is dropped as before.
 - A cut that waited for one long task kept every small task and value that died meanwhile, and failed a job that fitted. Only a
   blocked task had ever made a checkpoint give up. A domain now gives it up as soon as it is over its budget.
+
+## The room for histories, in 0.4.0
+
+All that it has awaited stays on the disk until it ends. A machine's histories take up to half of its disk's room, or a quarter if the job has several machines, whose copies take as much again. They leave 256 MiB free, and for the
+next checkpoint twice the budget or a quarter of the rest, whichever is less. Past that they wait in memory, in up to a quarter of the budget, while half of it is free. Past that too, no checkpoint commits until the coroutine
+has ended, and `status` says so. If within ten minutes of the last checkpoint the disk gains room for twice what is missing, the job goes back to that checkpoint, or to its root, and checkpoints go on.
+It does not go back over the same work twice.

@@ -51,3 +51,35 @@ and never from the promise. Reference counts then show by themselves which handl
 
 Histories stay in memory, up to 64 MiB each and a sixteenth of the budget in all. Past that one is dropped, and checkpoints
 wait until its coroutine ends. Moving old history to disk was planned and is not built.
+
+## Saving, copying and restoring, in 0.4.0
+
+A suspended coroutine is saved as its arguments and its history, and is replayed with its effects suppressed, by a worker of
+the node that it was on, before the large values are read. Replays that allocate take turns once an eighth of the budget is in use.
+When histories hold a sixteenth of the budget they move to *spill* files, which small ones share. A checkpoint seals those, and takes them by a second name.
+
+Idle cores share the scan and the writing, and a quarter of the cores do so even if none is idle. A job that follows the quiet machines uses an eighth.
+
+Keepers copy each domain's files to a second machine, and from 65 machines up to more. Each file starts on its way there, and to the disk, as soon as it is written.
+The keeper keeps its connections and the parts' indexes between cuts, but a restore reads the indexes from the disk.
+Copies are paced, at 96 MiB/s or so as to take a second, over two connections or more. Once every part is copied and synced, the coordinator commits the
+checkpoint. After a failure, new processes load the files, rebuild the weights and go on from
+the last cut. Every core loads, and one thread queues the tasks, most urgent first. A domain reads only its own part and any that it takes over, whole or
+as some of its 64 *shards*. It sends the weight of its handles to their homes, or
+up the tree for a hot promise, one batch at a time to each, and is told where their windows are. Each part also names its *logical machine*, the position that teams and places refer to, so
+work stays with its values although the domains are numbered afresh.
+
+A domain that has exchanged no task, value or handle since just before the last checkpoint *salvages* its work when the attempt ends. It cuts a newer part by itself,
+which stays on its machine and is loaded in place of the old one. The next attempt waits for that for half the time since the checkpoint, and 3 s at most.
+
+For a final cut, workers sleep once their tasks end, and the cut begins at once. They work on while its drain lasts beyond 1.5 s, since that may be waiting for them. Another cut then follows, and waits longer.
+
+The first cut is at 2 s. Each later one comes 0.7 to 20 s after the last, but not before that is recorded. Within that range the interval is sixty times what
+a checkpoint wastes for each core of the busier machines: the keeper's bookkeeping, the scan, and writing and copying the bytes that die within about 8 s. Values that last are written once anyway.
+The bookkeeping counts as 4 ms, and 0.2 ms for each MB that the keeper reads again at every cut: the program, and all inputs if one is the standard input.
+With several domains, that price is multiplied by the square of the share of cores that are busy, down to a sixteenth, or by a half in a job that follows the quiet machines.
+A lone domain, whose one machine fails less often, waits up to twice as long.
+
+From the cluster's second loss of a machine, each attempt is told at its start how long it may expect between losses: by the cluster's latest four and the job's share of its machines, or by the job's own if that is less.
+The interval is then at most √(2 × the price × that time). The first cut and the shortest interval shrink to a fifth of that time, down to 0.1 s. Groups keep their own rule.
+`CutPolicy`, in `runtime/checkpoint/cut_policy.hpp`, has these constants. `TROTH_CHECKPOINT_MS` fixes the interval.

@@ -50,3 +50,31 @@ Stand-in machines on four cores of a shared host, one run each.
 A machine that was added to 32 was in use by `medium` after 11.1 s, against a target of 10, with all 33 on four shared cores. The parts were not timed apart.
 A job first runs for as long as its last restart took, then waits 2 s for further machines, cuts, and restarts. That machine came just after a restart, which took 7.5 s with its `hold`, `down` and `up`.
 The first wait keeps restarts from taking most of a job's time, and the second makes one restart of several, so both stay.
+
+## Notice, growth and turns, in 0.4.0
+
+| Who has notice | What happens |
+|---|---|
+| Any machines, while two others stay | Those that get it within half a second of each other drain together, and each job on them starts one new attempt |
+| The coordinator | Every job makes a final cut, and another machine takes over |
+| All but one | That one gets everything. The catalog then waits until another returns, or for `troth forget`. |
+| All | Every job and group makes a final cut, and all stop. Nothing moves. |
+| Any, while too few of those that stay are up | They wait for those to return, until the grace is over. A machine that left with notice is not waited for. |
+| A keeper with no working coordinator | It waits for one until the grace is over. If it keeps no file and does not hold the catalog, or all had notice, it waits 10 s. |
+
+A job takes machines that have been free for 2 s, once its attempt has run for as long as it took to start.
+If that start took up to 5 s it takes even one, unless its progress shows that it will end within four times that.
+Otherwise the machines must save twice the start's time. A job that gives no progress is taken to be half done.
+Running tasks would start again, so the time that the oldest has run is added to the start's.
+A job that keeps losing machines, less than a minute apart, gets all free ones at its next loss. So it grows sooner only if that would pay by then.
+
+- No job starves. Once the oldest waiting job has waited ten minutes, and one that was submitted later still goes ahead of it, it goes first until a minute after its next checkpoint.
+  A job that keeps losing a long task to others, and finishes none, counts as waiting all the while. Its turn is longer by twice the most that the task has run, or until a task ends.
+
+A copy that is deleted or changed is replaced within seconds, or longer if hundreds of jobs are held. All are read from their disks every six hours, and whenever a holder goes.
+
+A machine that is down leaves the list once a machine with a new name has joined in its place, or once one coordinator has seen it down for an hour.
+Each newcomer replaces one machine that was down or had notice when it joined. If the machine returns all the same, it is a member again: the cluster goes on calling the latest 256, in case all that they knew have left.
+
+It stays listed while it holds the catalog, while a result, input or checkpoint that it had lacks two other copies, while a job waits for absent machines, and while fewer than two machines are up.
+`troth rekey` needs `--force` only while a dead machine is listed.

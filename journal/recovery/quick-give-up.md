@@ -70,3 +70,14 @@ With groups, ten systems gave the right digest after three losses and a false al
 Ordinary fault tests are too short to earn a limit. So a build that always has the least limit ran 17 chaos runs, which passed, and 3,000 seeds of [the coordinator's simulator](../testing/coordinator-under-seeds.md), with 801 write-offs.
 Three seeds failed. Two of those had no write-off, and the third failed 26 s after its last, on a cluster that had shrunk to one machine.
 With the real rules, 2,000 seeds have only eight write-offs.
+
+## The times in 0.4.0
+
+| What happens | What Troth does |
+|---|---|
+| A node or keeper exits | Starts a new attempt at once |
+| A machine is silent | Gives it up after 1.2 to 1.8 s, or about 3 s among 500 machines. A link that has lately been slow gets up to 12 s. If its relay fell silent too, it takes 4 s, or over 6 s among 500. |
+| The coordinator is silent | Suspects it after 1.8 s, or 2.7 s among 500 machines, and elects another |
+
+Where machines seldom pause, a job restarts without a silent one after as little as 0.6 s. The coordinator sets that limit from the pauses of the last hour of work,
+so a new one waits the usual time for its first 10 s of work, and until a loss or 600 machine-seconds. A machine that returns raises the limit. It does not apply to the coordinator, to a job with `--no-checkpoints`, or when over a quarter of the machines, or over eight, fall silent together.

@@ -42,3 +42,14 @@ It doubles the traffic of cuts, which the runtime's interval does not know, and 
 So it ends once an attempt has lasted two minutes, and a disk takes it only with four times the room.
 
 Repairs were also paced to take 4 s, whatever the links could do. They now take a fifth of the time between losses, from 1 to 4 s. That was not timed by itself.
+
+## The copies in 0.4.0
+
+| Machines | Copies of each part | Where the others are | Shortest wait for a part that has none |
+|---|---|---|---|
+| 2 to 64 | 2 | Halfway round the list of machines, so neighbours may fail together | None |
+| 65 to 256 | 3, or 2 if no third machine takes one | Never all within a fifth of the list, which is in order of name | Two minutes |
+| 257 to 1,024; more | 4; 5 | The same | The same |
+
+No failure domain has every copy. If a random tenth of 1,000 machines go at once, the chance that they have every copy of some part is 2.5%,
+and of 2,000 it is 0.4%. The job then resumes when they return. If they are neighbours by name, it resumes at once.

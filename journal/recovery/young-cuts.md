@@ -72,3 +72,20 @@ The coordinator's seeds have repairs that outlast attempts, and young cuts that 
 | I6: once faults stop, the job ends | `bad-young-cut-kept` |
 
 The keeper's side of that is a model, apart from its rule for deleting. The real one meets `tools/chaos/young_scenarios.py`.
+
+## The rules in 0.4.0
+
+After a loss, some machines have a partner that lacks their files. Each *repairs* that in the background: first the checkpoint's parts, and then its latest files.
+A repair has no pace, and a connection for each worker, from 2 to 16. The partner holds what has come, to the byte, from one attempt to the next. The sender logs each repair and young cut, with bytes and seconds by phase.
+
+Cuts go on meanwhile, and leave that partner out. Such a cut is *young*: it is audited, synced by its savers and named in the catalog like any other, but beside the checkpoint and not in its place.
+It is *promoted* to be the checkpoint if the repairs end before the next cut. The journal has the reasons, and `bench/losses.py` measures it.
+
+Any cut is first [*pending*](pending-cuts.md): every machine has synced and audited it, and copies are on their way. Only the coordinator's memory has it, and nothing is deleted for it.
+
+| | Uses |
+|---|---|
+| A restart after any fault, a power cut or a new coordinator included | The newest of the three of which every part has a copy. If going back to the checkpoint would repeat over 15 s, it first waits as long for machines that are down, unless just one has gone since the young cut and an earlier one is still away. |
+| A young or pending cut that cannot be restored, as when a task does not repeat itself | The checkpoint |
+| A restart to grow | A final cut, which may be young |
+| A hold, a drain, giving way, `--resume`, a driver's log, and groups | Only checkpoints |

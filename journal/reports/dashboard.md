@@ -65,3 +65,40 @@ A loss's cost is worked out in the page from the job's `history`, and not noted 
 
 A new coordinator cannot know when a machine died while there was none, so the event gives the whole stretch. Testing that found another fault: a restarted machine that won the election asked the others for their history once,
 before the only survivor had attached. The page then said that all three had just joined. It now asks again whenever the members have changed.
+
+## The page in 0.4.0
+
+| Part | What it shows |
+|---|---|
+| Figures | The task rate, the busy workers, memory and what has gone to the disk, and which machines are down, draining, drained or retiring |
+| Timeline | All jobs' task rate and memory, a mark for each checkpoint, and a line for each failure, election or time with no coordinator. Point at it, or tap it, for figures. |
+| Events | Machines that come and go, elections, times with no coordinator, why each attempt or group stopped and what that cost, and groups that give way. It keeps 200, and drops the starts of attempts first. The last 50 jobs to fail are listed besides, and so are the costs of the last 50 that restarted. A loss while there was no coordinator is dated to the start of that time. |
+| Nodes | A cell for each node, in a block for each machine. Point at one for its figures. The legend names the least and the most loaded. |
+| Where the time goes | The report of the table's first job, which a search chooses. A running job's is renewed every 5 s, and needs `troth dashboard`. |
+| Hottest promises | Up to eight promises with the most readers now, by label and by the task that made them. Nodes sample their promises, so counts are estimates and a short-lived promise can be missed. |
+| Jobs | All of them, 20 to a page: those that run, with their progress, those that are held or wait, with whom they wait for, and the latest to end. One that has run, and now waits for machines or for other jobs, is queued. A job with groups has their counts, and one that failed has its whole error. The search looks in ids, states, commands and errors. Without a coordinator the table stays as it last stood, and says so. |
+
+| Colour the nodes by | Meaning |
+|---|---|
+| Busy | The share of the workers' time that went into tasks. |
+| Tasks/s | Tasks finished, over the last half second |
+| Ready tasks | Tasks that wait only for a worker. A dark node beside pale ones has work that nobody is taking. |
+| Memory | The share of the budget in use. Nodes that share memory have the same. |
+
+Scales adapt, so read the legend. Each keeper remembers history since it started, in memory, with less detail as it
+ages. The page shows the longest that any keeper has: it outlasts an election, but not a restart of the whole cluster.
+
+| The event says | Meaning |
+|---|---|
+| running again after | The pause: from the lost machine's last word, or from when the last coordinator fell silent, until every node ran again. If no keeper saw the loss, it is counted from the checkpoint, and said to be "at most". |
+| tasks kept | The whole job's, with those of its groups |
+| the … since its checkpoint to do again | From the checkpoint to the start of the pause |
+| nothing to do again | The attempt ended with a final cut, as for a hold or a drain |
+| … to do again, of a group | The tasks that it had finished since its own checkpoint |
+| there was no coordinator for | No keeper that answers now heard one, for over 2 s. A keeper that was only cut off itself makes no such event. |
+
+Until somebody looks, no node's figures leave its machine. Then one question goes down the keepers' tree and one answer
+comes up each link, at most twice a second however many are looking. A machine that has not answered within 0.8 s has no reading.
+
+A refresh grows with the history, up to 600 points and 200 events. `tests/cluster/dashboard/measure.py` measures the coordinator's share:
+[in version 0.2.0](../main-job/earlier-figures.md#the-cost-of-the-dashboard-020), watching 2,000 nodes took about 1% of a core and 34 kB/s.

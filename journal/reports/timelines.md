@@ -75,3 +75,18 @@ Python also keeps the moment of each `send`. At first it did not, and waited for
 
 The coordinator's record grows by about 60 bytes, and each restart of the catalog adds as much to a list that every keeper is sent. The list keeps 1,024, so a checkpoint that lies unused through more restarts is dropped.
 When most holders restart at once, groups on other machines go back to their checkpoints, and those that had ended unsaved run again. Before, they ran on.
+
+## The rules in 0.4.0
+
+A *timeline* is a stretch in which the catalog cannot have lost a write. Every attempt and group stops when another begins, also on a machine that returns later.
+
+| When | Unfinished jobs | A client that follows one |
+|---|---|---|
+| `troth forget` goes on from a catalog that is known to lack writes, such as a snapshot of a site's etcd | Begin from their roots, with the inputs and messages that the catalog lists | Fails |
+| The catalog is taken up from disks, as after `troth up`, a power loss or a restore of its holders; or it goes on without most of them | Go on from the checkpoints that the catalog lists. A group begins again if its checkpoint is later than the catalog. | Fails if it has heard of a later write than the catalog has |
+
+The catalog's moves, the restart of a minority of its holders or of one of two, and a write-back begin no timeline.
+A Python `Job` follows from its first `send` or wait for a file. A client that fails says `the catalog has gone back`, and exits with 1. Discard the files that it wrote, and read the job again.
+Results, messages and emitted files of the lost past are set aside. Files that it has already written to a job's `--out` stay there, so move them away before the job ends again.
+Otherwise `wait` names those that the new result does not replace, and exits with 1. For that each file has an extended attribute, `user.troth.LIFE`. If `submit` or the machine that writes sees none, the names are listed in `.troth-LIFE.names` instead. Keep those if you copy the folder back. If `submit` sees attributes and that machine does not, as with an NFS 3 server and its client, then after a new timeline, or any restart with a site's etcd, `wait` names every other file, since it cannot tell whose they are. A job that is submitted again is another job, and knows nothing of those files.
+A checkpoint that lies unused through 1,024 timelines is dropped.

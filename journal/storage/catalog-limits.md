@@ -41,3 +41,37 @@ It knows no other address, and no other machine knows its own.
 ## A holder of 0.2.0 on fixed ports, with no job in common, that missed the last era
 
 Its disk has only a name and an address, which a machine of another such cluster may have too. Taking it in could take a holder from that cluster, so it waits for the operator.
+
+## The limits, and a site's etcd, in 0.4.0
+
+- Zeros in place of a log's very last writes, which its database did not yet have, are what a crash leaves. That log counts as a disk that was restored.
+- A whole page from an earlier time, in the older part of a stopped member's database, is found only if another member's log is at most 256 entries behind, and has none that etcd has since replaced.
+- Restored holders answer without a later holder's writes until it returns. If an old or empty disk has stood in for that holder meanwhile, the later jobs are set aside with no question.
+- A machine that is restored to a disk from when it was alone listens for half a second, in which the others call it. If none can, it believes
+  that it is still alone. With `--join` naming another machine it waits to hear from one, or five seconds if `troth forget` had left it alone.
+- A new machine knows only the addresses that `--join` named, until one of them answers. If they all fail before that, it
+  waits for one to return. Restart it with `--join` naming a live machine.
+- An emptied disk counts as lost until its machine has the records again. So two of three holders that are wiped close
+  together make the catalog wait for `troth forget`, even if the third never stopped.
+- Each restart or move of the catalog that follows a change to its jobs adds about 100 bytes to the holders' messages, for good.
+- On a full disk the records can grow by 1 MiB, and past that only as far as they compress. A keeper needs a few KiB to start.
+  A file system that copies on write, such as ZFS or Btrfs, reserves nothing, so there another program can take the room first.
+- A write to the files rewrites them whole, so it slows as jobs pile up. `troth delete` removes old jobs.
+
+A new coordinator checks the records against a sum that is stored with them. If an endpoint gives an old record or hides one, it reads from the next.
+If all do, the keepers wait until the site has mended its etcd, or the same command takes the records as they are. So do not edit Troth's keys.
+
+The keys on which writes are conditional have copies under `echoes/`. An endpoint in which one differs from its echo is passed over, and so is one that lacks confirmed writes.
+If no other answers, `status` names the echo, whose deletion takes the key as it is.
+
+Name every member as an endpoint. A damaged member looks like a snapshot, so a loss is believed only once most of etcd's members show it.
+Until then nothing is written back, `forget` refuses, and `status` says how many do. To name more, stop the cluster and start it with the longer `--etcd-endpoints`.
+
+| etcd | |
+|---|---|
+| 3.4.23 and 3.5.16, of Debian 12 and 13 | Pass the catalog's tests. CI uses the first. |
+| 3.4.16 | Passes them, except 32 writers at once on a starved host. Its gateway gives at most 4 MiB at once, so listings come in smaller pages. |
+| 3.5.22 and later, 3.6, 3.7 | Tested only through a stand-in, which has their options and their refusal of a database that is ahead of its log. `troth doctor` flags 3.6 and later as untested. |
+| 3.5.0 to 3.5.2 | Can lose a committed write in a crash, so the keepers do not use them, and refuse a site's |
+| From 3.4 to 3.5 | Run `troth down`, upgrade every machine, and run `troth up`. |
+| From 3.5 to 3.4 | 3.4 cannot open the catalog, so the cluster waits. It is intact: go back to 3.5, and do not run `troth forget`. A machine with 3.4 runs jobs in a cluster of 3.5, but never becomes a holder. |

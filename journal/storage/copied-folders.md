@@ -44,3 +44,25 @@ They have no mark. At first they all started unasked, except one with `copied_fr
 | **Those, and whether the keeper last ran before its folder was made** | Chosen. `cp -a`, `tar` and `rsync -a` keep the time of `address`, and `cp -r` keeps the times in the log. A rename changes neither. |
 
 What is left is a copy on the same host, of a folder from e7665cb or before, that has kept neither times nor log, or is on a file system with no birth times. It has the very bytes and dates of an original.
+
+## A cluster's identity, and earlier releases' folders, in 0.4.0
+
+Several clusters may share one set of credentials. So the founder also draws an id, which each machine writes in its `keeper.json` when it
+first joins. Every request between keepers or catalogs names it, as does a command whose `--dir` holds keepers, and a keeper of another cluster
+refuses the request.
+
+- In a site's etcd the id is a record. If that etcd has another id, or has lost it, a keeper that is starting stops, and one that is running waits.
+  Keepers with the same credentials and the same etcd are one cluster.
+- A cluster that 0.2.0 or earlier founded takes its id from its catalog's files, when its keepers first start under this version.
+- A keeper that was away while the old version last restarted or moved the catalog comes to another id. It rejoins once the running cluster knows its name,
+  its address, its catalog's port and one of the files that it keeps, if it has any. A holder that the catalog is waiting for needs only its name and that port.
+  With `--ports` neither the port nor a file proves anything. A former holder then needs a job that both catalogs have, and any other keeper must have no files.
+  It first links what it held into `before-rejoining/`, which you may delete.
+  Otherwise it logs `belongs to another cluster` and deletes nothing. If it does belong, stop it, delete its `keeper.spare`, and copy `cluster` into its `keeper.json` from another keeper's.
+
+If two clusters from 0.2.0 or earlier share credentials and both have `--ports`, one can take in a machine of the other that has the name and address of its own.
+That machine must keep no files and hold no catalog, so nothing is lost. Give such clusters different credentials.
+
+A folder that an earlier version last ran in is asked if its `address` file or the end of its log is older than the folder itself, if it has other inodes than
+`keeper.lock` notes, or if it is on a host's own disk and last listened at an address that the host lacks. So an upgrade in place is not asked, unless the host's address has changed too.
+A folder from e7665cb or before is also asked if it has no `keeper.log`, or its file system gives no birth times. Give the original `--restored`.

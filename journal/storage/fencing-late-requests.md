@@ -15,3 +15,13 @@ A try makes its folder before it gets its lease, so whoever comes later sees tha
 The lease covers what removal cannot: a folder that no other machine sees, and a request that arrives after the removal.
 
 The catalog lists the machines with an unanswered try, so a new coordinator knows what to remove. A job's end waits until each has removed the drafts, or until the leases have lapsed and any machine has tried to.
+
+## The fences in 0.4.0
+
+| Request | Why a late one does nothing |
+|---|---|
+| `submit` | Its ticket says how many jobs had been deleted. |
+| `cancel`, `delete`, `send` | It names the job's life. |
+| `hold`, `resume`, `retire`, `forget` | It needs a *permit*, which the coordinator has given since the last such request about that job or machine. |
+| Keeping or releasing a file | Its stamp orders it among the others. |
+| Writing to `--out` | The writer needs a lease before each rename. The next try, or the job's end, also removes its drafts. |

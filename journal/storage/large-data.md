@@ -95,3 +95,11 @@ The cluster keeps its own two copies until `troth delete`.
 | A writer hangs | Another takes over after 20 s, and a second more for each 5 MB or 20 files. That wait doubles each time. |
 | The job is cancelled | It is shown so once its drafts in `DIR/.troth-LIFE` are gone, and writes nothing afterwards. If the folder hangs on every machine, it waits only for a writer that is silent or is naming files, and the drafts go later. |
 | The cluster is a [copy](../../docs/cluster/catalog.md) | Jobs that came with the copy write nothing, and get an error. |
+
+## Segments and extents, in 0.4.0
+
+At a job's end, domain 0 asks the homes of the result's pieces for their sizes. If they are large, it names them in waves, and each home appends its own to a *segment*.
+It gets back *extents*, each the place and checksum of up to 1 MiB, and those go into the result's head. A segment is an *annex*: a kept file whose first line names its job's life, so that it is known without the catalog.
+
+An input that stays in place is a list of such extents, in segments, in a head, in a large input's two copies or in a shared file. A node asks its keeper for a range, over a local socket.
+The keeper reads the extents from its own copy, or has a holder read them. A copy that fails a checksum is passed over, and then mended.

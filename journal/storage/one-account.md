@@ -21,3 +21,18 @@ Repair and release still go by the replicators, of which the account is a view. 
 
 `tests/cluster/account/test_table.py` stocks one cluster with every kind of row, and replaces its machines in every way. It reads the two enumerations from `account.hpp`, so a new kind or way with no entry fails it.
 It found two mistakes in the first version. `retire` never ended for a held group, since a rule for shared files had been applied to every row. And `forget` took the last sound copy of a set-aside result, since one failed call had erased what its machine had said.
+
+## The rules in 0.4.0
+
+The coordinator keeps one account of what needs each machine: attempts and groups, their checkpoints, programs and inputs, results, messages, emitted files, and what is set aside.
+A copy counts only if its machine is up, and has shown it since it last restarted or found damage.
+
+| The machine is | Whatever it may have needs |
+|---|---|
+| Drained, or dropped from the list as dead | Two copies on machines that stay, or one if the cluster will have only one |
+| Retired | The same. Every unfinished job must also have started on a machine that stays. A file's copies may not shrink to one failure domain while a machine of another is away. |
+| Forgotten without `--force` | One copy elsewhere, which has just been read from its disk |
+
+No machine goes until every one that is up has said what it keeps. A file that has no sound copy left keeps no machine, except that `retire` asks you to delete one that is set aside.
+A job that reads an input in place keeps none either: it finds the new holders.
+The catalog notes where set-aside files and the checkpoints of resting groups lie, so a later coordinator knows what a dead machine had.

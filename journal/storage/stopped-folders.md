@@ -25,3 +25,15 @@ So it is back. A result now always says whether it has sources, and one that doe
 So there is for a client with no receipt, if a result was made again while a holder was away. A deleted result can be read by its hash for as long as a copy is on a disk, as it could with `cat`.
 
 **Tests.** tests/cluster/account/test_stopped_pasts.py, `test_a_cancel_hides_no_result_whose_holders_are_down`, and `test_a_result_from_before_deletions_were_noted_is_read_only_by_its_own_name`.
+
+## The rules in 0.4.0
+
+Stopped folders may have old news, so `ID@HASH` always reads a sound copy from them. They refuse an id or `ID@LIFE`, and print that name, if a folder has a note that the job was deleted,
+or none has heard that the job is done. So they do for a result of 0.2.0 or earlier, until its cluster has run once under a later release.
+A set-aside result keeps its `ID@LIFE` there only while its job is unfinished again, if the folders are the whole cluster's, each message and emitted file agrees with it, and it says that it read no other job's files. Those of earlier releases do not say.
+
+`submit` leaves a receipt with the job's life in `receipts/` under its `--dir`. With it, every command that is given the id says that the catalog has gone back
+if it lacks that life, even when a later job has the id. Without a receipt it refuses an id that a listed job shares, and names each job.
+A machine that has just started gets up to two seconds to say what it keeps, before such a command is answered.
+If a receipt or a set-aside file names a job that the catalog lacks, `troth forget` needs `--force` for a machine that has not said what it keeps, until all of that job's result has been seen.
+So submit through a folder that is not restored with the machines.

@@ -96,3 +96,15 @@ The job then does without that machine for 30 times as long as the task had wait
 That holds for pinned tasks, for a coroutine's replay, and with `--no-checkpoints`, where the job starts from its root. A direct run stops nothing.
 
 A task holds its job up for ever, as [`troth why`](../../docs/programs/debugging.md) shows, if it computes or writes for ever, or is stuck on every machine that the job can use.
+
+## Bookmarks and lingering, in 0.4.0
+
+Each worker keeps a *bookmark*: how its running task began, or with what its coroutine resumed, and a hash of its effects since. A cut that has waited 0.25 s for that task, or 1 s
+after an effect, records it from the bookmark, and the task goes on in the next epoch. After a restore it starts again, and its earlier effects are compared and not carried out.
+
+When an attempt ends, a plain task that has had no effect *lingers*. Its domain is sealed, parks its other workers, frees its large values, and writes that task's value to a file with a hash of its arguments and inputs.
+The next layout lists the lingerers by name. A task of such a name is sent to that machine, and lies in no queue until its lingerer is over. It then returns the value if the hash is its own, and otherwise runs.
+The keeper audits the old program first, and keeps the file until a cut has the value. [The journal](../recovery/lingering.md) has the reasons.
+
+Each domain reads in `/proc` whether its long tasks show progress, and says so in its tally. If one shows none, the coordinator stops the attempt, and the job does without that machine for a while.
+Long tasks has the times and the limits.

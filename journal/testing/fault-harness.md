@@ -32,3 +32,18 @@ its job was submitted. Naming the folder by that time would have been simpler, b
 Reading the keepers' logs for fault signals failed 3 of 166 runs in which every client had seen the right result. On a full disk
 `fmt::print` throws, so a node that meant to exit aborted. A failing program run with `2>/dev/full` showed it: status 134 before
 the fix, and 1 after.
+
+## The promises that it checks
+
+| Name | Promise |
+|---|---|
+| `G1.*` to `G9.*` | That guarantee. `G8.in-time` gives a running job 45 s beside a half-broken machine, and a new one 30 s. |
+| `keeps-work`, `places`, `groups.alone` | Saved work is not repeated, survivors keep their places, and a loss stops only its own groups. |
+| `hold`, `order`, `machines` | A held job runs no task, and jobs begin in turn and keep to `--machines`. |
+| `forget`, `retire`, `set-aside`, `full-disk` | Machines can be removed, results outlast a restored catalog, and jobs end beside a full disk. |
+| `chain.*` | A job whose file another reads cannot be deleted, and its failure is named. |
+| `no-eviction` | Load and long tasks get no machine given up. |
+| `driver`, `no-pile`, `cleans-up` | A long coroutine's memory stays flat, and checkpoints neither pile up nor outlast the job. |
+| `ended.final`, `cancel`, `delete`, `wait.exit`, `history`, `report`, `watch.*` | What commands say of a job is true, and does not change once it has ended. |
+| `access`, `one-coordinator` | Commands need the credentials, and a term has one coordinator. |
+| `starts`, `exit`, `keeper.stays`, `nodes.stay`, `run.complete` | A cluster forms, no command, keeper or node crashes by itself, and the run finishes. |

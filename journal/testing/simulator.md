@@ -84,3 +84,21 @@ These are the states that each search reached when it was last counted.
 | `task/models/steal.pml` | 5,364,045 |
 | `checkpoint/models/epoch.pml` | 9,526,949 |
 | `checkpoint/models/cut.pml` | 764,722 |
+
+## Simulating the main job
+
+| `--cluster` | The network | Basis |
+|---|---|---|
+| `virtual` | About 1.6 ms one way, and 130 to 500 MB/s between two machines | Fitted to virtual machines |
+| `noisy` | The same, with stalls that take 7% of a machine's time, and 40% for a few | Fitted to round trips beside the job |
+| `shared` | 100 MB/s, and shorter stalls that hold tasks up too | Fitted to 32 machines' lateness |
+| `tunnelled` | As `shared`, but all of a machine's packets take one queue | Fitted to the job's messages on 32 machines |
+| `contended` | As `tunnelled`, with stalls of 10 ms that take 8% to 60% of the time | Fitted to 24 machines on busy hosts |
+| `ethernet` | 30 µs, 3 GB/s | Assumed |
+| `rdma` | 2 µs, 12.5 GB/s | Assumed |
+
+`--help` lists the options that change single figures. `--checkpoints --lose-at-us T` kills a machine at that time, `--lost N` kills N, `--losses N` repeats it, and `--replaced` brings in empty ones.
+It prints `simulated_us` and `bound_us`, and after a loss `tasks_rerun` and `salvaged_parts`. `work_us` covers every attempt, and `network_bytes` only the last.
+
+**Its times are no measurements.** It leaves out starting processes, connecting, detecting a loss, copying checkpoints and storing the result.
+[Against real runs](../main-job/earlier-figures.md#the-simulator-against-real-machines-010-and-020), `virtual` in versions 0.1.0 and 0.2.0 was usually up to 25% too quick, and sometimes twice too quick.

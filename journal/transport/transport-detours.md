@@ -26,3 +26,17 @@ That broke the path which drops large packets, where the direct dial won every t
 A cut in the middle of a copy holds up that one checkpoint for 30 s. That was left.
 
 **Not known.** Which of the three had stalled on the real machines. Fifty jobs on twelve of them logged no stall.
+
+## The times in 0.4.0
+
+A silent connection is kept while spare dials race it. The first to get through takes its place.
+
+| Silence | What is done |
+|---|---|
+| 0.4 s | A write, to see whether the peer's kernel still answers. While it does, only the process is late, and the steps below wait until 3 s. |
+| 0.5 s | A dial from another port |
+| 1 s, and every 0.5 s | Another, and a *detour* through a third domain, each in turn. That one checks the key and then splices two sockets. The ends have their own TLS session through it. If a new direct connection has not helped, only detours are tried. |
+| 3 s | `unreachable` |
+
+A detour's dialler tries the direct path after 1 s, and as often from then on. That doubles with each new detour, up to 32 s. Two machines alone have no detour.
+Keepers make none: a checkpoint's copy goes to another partner, after 5 s or, if it had begun, 30 s.

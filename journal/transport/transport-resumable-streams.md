@@ -33,3 +33,24 @@ seeds of 3,000 mixed chains, every send arrived once and every fetch-add returne
   with no connections cannot make room by closing another's. No real process holds two, so the test now gives one
   transport a process and a limit of its own. With 2,000 peers and 1,024 descriptors it passed too.
 - A connection that broke in mid-greeting was reported as a stranger. Now only a caller that has signed nothing is.
+
+## A connection's rules, in 0.4.0
+
+| Subject | Behaviour |
+|---|---|
+| Encryption | Every connection is TLS 1.3: AES-128-GCM, X25519, and the attempt's key as the pre-shared key. It cannot be turned off. OpenSSL shakes hands and supplies the cipher, and `records.hpp` frames the records. On a processor with VAES, the cipher of a current OpenSSL is over four times as fast as that of 3.0. |
+| Who gets in | Both ends prove that key, and compare identity. A caller has 10 s. A refusal, damage or a malformed frame closes that connection and prints one line on stderr, at most once a minute for the same host and cause. |
+| Damage and broken connections | No byte has any effect before its record has passed the check. Each direction is one stream that outlives its connections, and a new one resumes at the byte that the receiver names. A record that is still unfinished after 1.5 s counts as damaged. |
+| Dialling | At the start among up to 32 domains, and otherwise on first use. It takes three round trips. A refused dial is retried after 1 ms, doubling to 250 ms. |
+| Order | Each lane has a priority queue, and an urgent chain passes a transfer that has begun. Order is fixed 128 KiB at a time, and the kernel is asked to hold only 64 KiB unsent. Up to 32 KiB of small chains skip the queue, if nothing in it is as urgent. |
+| Patience | Only with round trips over 300 µs, a domain with work for all its workers holds chains for half of one, up to 1 ms, so that they share packets. A chain that is more urgent than all its ready tasks goes at once, and takes the rest of its lane along. |
+| Copies | Pieces over 1 KiB are sealed from where they lie, and opened into where they belong. |
+| Acks | They ride on every write. One goes alone after 40 ms or 2 MiB. On long paths it waits 250 ms unless the sender awaits a receipt. |
+| `unreachable` | Raised after 3 s in which a peer that owes an ack sent nothing by any way, and every 3 s after that. What it sends does not count while our own packets are being lost. A pause of this process counts as 100 ms. Waiting for a free descriptor does not count. |
+| First contact | A peer that has been silent for 15 s, or has never spoken, gets longer before `unreachable`: 50 ms for each peer beyond 64, up to 20 s. A caller's 10 s grow by as much. |
+| Descriptors | At most half of the process's limit. The longest idle connection is closed first; if all are busy, they take turns. |
+| Memory | About 0.3 MB for each driving thread, 1 kB for each peer in use and 4 kB for each idle connection. Buffers are freed after 0.1 to 0.2 s of quiet. |
+| Congestion control | The system's choice between hosts, and Reno over loopback |
+
+An urgent chain cannot pass bytes that its connection already has, and urgent data for one peer does not hold back bulk for another.
+`frame.hpp`, `step_layout.hpp` and `tcp/link.hpp` define the wire format.

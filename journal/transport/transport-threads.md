@@ -48,3 +48,37 @@ so it dozes until a task, input or deadline comes. Faults are timed in steps, wh
 
 Two old tests then failed, each for a real fault. Tiny ranked tasks were stolen one at a time by a thief that backs off, so a flat graph took 1.56 times as long on eight machines
 as on one. And a worker that kept house between tasks offered its own next task, so a serial loop wandered among the machines.
+
+## Who sends and polls, in 0.4.0
+
+| Part | Whose | How it is shared |
+|---|---|---|
+| `Port` | Each thread of each node | A ring in the domain's shared memory. Posting takes no lock and no system call. A full ring spills into the heap. |
+| `Driver` | Each thread of the first node | Flushes ports into lanes, polls, and returns completions. It has its own agent and buffers. |
+| Lane | A connection to one peer | A try-lock. The winner seals, writes, reads and applies. A loser leaves its chains for the holder, and never waits. |
+| Switchboard | The domain | Dials, accepts and counts silence, under a try-lock of its own. The only data that it moves is of others' detours. |
+
+A thread that loses its core delays only the lane that it holds. Answers leave before the poller handles its completions, unless its port is held.
+
+| A worker that | Does this |
+|---|---|
+| Runs tasks that average under 8 µs | *Holds* its port for up to 250 µs, so that its chains share packets. The hold ends with 48 KiB of posts, a payload over 1 KiB, or a chain without patience that is more urgent than the task. On a fast network it also ends once half of the work in hand is done. |
+| Is about to run any other task, or has run out | Sends its chains first. One of another node rings the progress thread, before a task of 25 µs. |
+| Sets or spawns in a task that takes over 25 µs for each worker of its node | On a fast network, sends at once. A loop spends a sixteenth of its time on that. |
+| Leaves for a task of 100 µs, while the idle ones cannot poll | Has the progress thread watch the sockets |
+| Is between tasks | Takes turns with the others to poll, every 25 µs. One whose last poll brought something polls again. |
+| Is idle | Polls and flushes for the whole domain if it is the *lookout*. Another takes over once the lookout has not polled for 10 µs. |
+| Stays idle, on a fast network | Sleeps after 0.5 ms. One watches on for 5 ms. |
+| Stays idle, with round trips over 300 µs | Sleeps after 20 µs. |
+| Is in a *round* | Neither sends nor spins. A domain has [rounds](../placement/rounds.md) while it gets over 128 small notices in such a round trip, if the program gives no priorities. It reads all that has come, and sends the replies when the workers that this woke sleep again, or after half a round trip. |
+| Is idle on a host with more workers than cores, or [beside a program](../tasks/beside-another-program.md) that takes a third of its core | Sleeps at once |
+
+Small chains of one priority and one flush are joined, up to 4 KiB, and from there on are queued and copied as one.
+
+A peer starts with one lane, which batches best. It gets more while they are all behind, unless half of the allowed connections are in use.
+A chain is never split between lanes.
+
+| Least round trip | Most lanes | A chain takes |
+|---|---|---|
+| Up to 300 µs | One for each worker, up to 16 | The first lane that is free and has under 128 KiB to write |
+| Longer | One for each worker, up to 4 | The main lane if it has 1 KiB or less, is among the first 256 KiB of a burst, or is urgent and would leave that lane in half a round trip. Otherwise the first other lane that has nothing less urgent and under a quarter of a round trip to go, or else the one that will be clear first. Those times follow the rate that the kernel has measured. A lasting flow keeps off the main lane. |

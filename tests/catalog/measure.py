@@ -1,4 +1,4 @@
-"""Prints the catalog's times, as docs/cluster/catalog.md gives them. CATALOG_MACHINE names the program to run."""
+"""Prints the catalog's times, for calls, faults or elections. CATALOG_MACHINE names the program to run."""
 
 import json
 import signal

@@ -1,4 +1,4 @@
-"""Judges a record against the promises listed in docs/internals/testing.md. It sees nothing but the record."""
+"""Judges a record against the promises listed in journal/testing/fault-harness.md. It sees nothing else."""
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
