@@ -41,8 +41,6 @@ TROTH_JSON(Setback, since, tasks, longest_task_seconds)
 
 // The catalog's record of a job. Its size is bounded, whatever the cluster's.
 struct JobRecord {
-  static constexpr const char* any_result = "any";
-
   int format = format_version;
   int protocol = 0;  // of the cluster that accepted it, and so of its program
   Submission submission;
@@ -96,7 +94,6 @@ struct JobRecord {
   Setback setback;
   Json lessons;                              // see job_lessons.cpp
   std::set<std::string> out_writers;         // see Delivery
-  std::string out_result;                    // whose files its `--out` may have: a hash, `any_result`, or ""
   std::string accepted_by_copy;              // see name_of_copy()
   std::optional<std::size_t> stored_pieces;  // of `submission`, if it was read from the catalog; not saved
 };
@@ -107,7 +104,7 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            result_figures, start_seconds, figures, history, narrowings, lingers_from, groups, ungrouped, held,
            segments, protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks,
            earlier_groups, groups_saved, setback, lessons, emitters_libraries, is_unattended, young,
-           young_cuts, out_result)
+           young_cuts)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

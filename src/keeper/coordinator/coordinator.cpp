@@ -66,7 +66,6 @@ void add_listed_files(SetAside& entry, Job& job) {
 // Once the catalog has gone back, a job keeps only its inputs and letters.
 void carry_into(const Timeline& timeline, JobRecord& job) {
   const Moment written{std::exchange(job.timeline, timeline.id)};
-  if (written.timeline != timeline.id && !job.submission.out.empty()) job.out_result = JobRecord::any_result;
   if (timeline.has(written) || has_ended(job.state) || job.attempts == 0 || is_too_old(job)) return;
   log_line(fmt::format("job {} starts from its root, since the catalog has gone back", job.submission.id));
   History(job.history).end("the catalog has gone back", unix_seconds());

@@ -210,8 +210,8 @@ std::string list_clashes(const Strangers& strangers, const Names& spared) {
     errors.push_back(fmt::format("{}: {}", text, fmt::join(first_few(files, "and {} more"), ", ")));
   };
   add("files of an earlier result of the job lie beside this one's", strangers.known);
-  add("the result's files are written, but without extended attributes it cannot be told whether an earlier "
-      "result of the job wrote these",
+  add("the result's files are written, but the machine cannot read the extended attributes that would tell "
+      "whether an earlier result of the job wrote these",
       strangers.possible);
   return fmt::to_string(fmt::join(errors, "\ntroth: "));
 }
@@ -249,10 +249,7 @@ Json write_out(Machine& machine, const Json& request) {
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
     write_emitted_files(order, folder, staging, result);
-    const Strangers strangers = request.at("may_have_ended")
-                                    ? written.strangers(result, request.at("others_may_be_marked"))
-                                    : Strangers();
-    return {{"written", true}, {"error", list_clashes(strangers, result.spared)}};
+    return {{"written", true}, {"error", list_clashes(written.strangers(result), result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());

@@ -16,9 +16,8 @@ namespace troth::keeper {
 // failure, "patience_seconds" says for how long further tries are worth making, and is null if there is no
 // end to that. A request with no "token" only removes the job's drafts, and is told whether they are "swept".
 // With "only_asks" it leaves the folder alone, and they count as swept unless a try may be inside a rename.
-// If it "may_have_ended" before, files of the job's other results stay in the folder, and the error names
-// those that this one does not replace. A job that "lists" its files marks none. If "others_may_be_marked",
-// a machine that sees no marks names every other file.
+// Files of the job's other results stay in the folder, and the error names those that this one does not
+// replace. A job that "lists" its files marks none.
 [[nodiscard]] Json write_out(Machine& machine, const Json& request);
 
 // The request "fill_out", which the first makes of a segment's holder. It writes only to drafts that exist.

@@ -1,5 +1,8 @@
 #include "keeper/machine/written_names.hpp"
 
+#include <linux/limits.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/xattr.h>
 
 #include <sstream>
@@ -14,17 +17,25 @@ std::string hash_of_list(std::string_view names) {
   return checksum.blob().hash;
 }
 
-bool has_mark(const fs::path& file, const std::string& mark) {
+// None if this machine cannot tell.
+std::optional<bool> has_mark(const fs::path& file, const std::string& mark) {
   if (::lgetxattr(file.c_str(), mark.c_str(), nullptr, 0) >= 0) return true;
-  // The others are another's file, or none.
-  if (errno == ENODATA || errno == ENOENT || errno == EACCES || errno == ENOTSUP) return false;
-  throw_errno("cannot examine " + file.string());
+  if (errno == ENODATA || errno == ENOENT) return false;
+  // A file that may not be read still shows its attributes' names, but NFS says that it has none.
+  struct statfs system {};
+  if (errno != EACCES || ::statfs(file.c_str(), &system) != 0 || system.f_type == NFS_SUPER_MAGIC) return {};
+  std::string names(XATTR_LIST_MAX, '\0');
+  if (::llistxattr(file.c_str(), names.data(), names.size()) < 0) return {};
+  return names.find(mark + '\0') != std::string::npos;
 }
 
 }  // namespace
 
 WrittenNames::WrittenNames(const fs::path& folder, const std::string& life, bool lists, Staging& staging)
-    : folder_(folder), list_(folder / plain_name(".troth-" + life + ".names")), staging_(staging) {
+    : folder_(folder),
+      list_(folder / plain_name(".troth-" + life + ".names")),
+      lists_(lists),
+      staging_(staging) {
   staging.announce = std::bind_front(&WrittenNames::announce, this);
   staging.mark = "user.troth." + life;
   staging.takes_marks = !lists && ::setxattr(staging.drafts.c_str(), staging.mark.c_str(), "", 0, 0) == 0;
@@ -51,16 +62,22 @@ void WrittenNames::announce(std::span<const fs::path> files) {
   sync_name(list_);
 }
 
-Strangers WrittenNames::strangers(const Unpacked& result, bool may_be_marked) const {
-  std::set<fs::path> files(fs::directory_iterator(folder_), fs::directory_iterator{});
-  files.insert(listed_.begin(), listed_.end());  // a client's listing may be stale
+Strangers WrittenNames::strangers(const Unpacked& result) const {
+  std::set<fs::path> files = listed_;
+  if (!lists_) files.insert(fs::directory_iterator(folder_), fs::directory_iterator{});
   Strangers found;
   for (const fs::path& file : files) {
     if (announced_.contains(file)) continue;
-    const bool is_known = listed_.contains(file) || has_mark(file, staging_.mark);
-    const bool is_possible = !staging_.takes_marks && may_be_marked && file != list_;
-    if ((is_known || is_possible) && fs::is_regular_file(file) && !result.inputs.contains(file))
-      (is_known ? found.known : found.possible).push_back(file);
+    std::optional<bool> is_own;
+    if (listed_.contains(file)) {
+      is_own = true;
+    } else if (file == list_) {
+      is_own = false;
+    } else if (staging_.takes_marks) {
+      is_own = has_mark(file, staging_.mark);
+    }
+    if (is_own.value_or(true) && fs::is_regular_file(file) && !result.inputs.contains(file))
+      (is_own.has_value() ? found.known : found.possible).push_back(file);
   }
   return found;
 }

@@ -1,13 +1,15 @@
 // Which files in a job's `--out` it has written.
 //
-// A job may end again with other files, after a loss or once the catalog has gone back. Only the folder is
-// sure to remember the first ones. So each bears the job's life as an extended attribute. Where the file
-// system has none, the names are listed in .troth-LIFE.names.
+// A job may end again with other files, after a loss or once the catalog has gone back. The whole cluster can
+// go back, memory and all, so only the folder is sure to remember the first ones, and every try asks it.
 //
-// An NFS 3 server sees attributes that its clients do not. So if `submit` sees none, every machine lists.
-// Otherwise a machine that sees none cannot tell whose the folder's other files are.
+// Each file bears the job's life as an extended attribute. A machine that cannot set one lists the name in
+// .troth-LIFE.names. An NFS 3 server sees attributes that its clients do not, so if `submit` sees none, the
+// job `lists` on every machine. That is part of its submission, which all its pasts share.
 //
-// Invariant: the mark or the list is synced before the file has its name.
+// Invariants:
+// 1. The mark or the list is synced before the file has its name.
+// 2. An unlisted file counts as another's only if the job `lists`, or the file is seen to have no mark.
 #pragma once
 
 #include <set>
@@ -26,14 +28,15 @@ class WrittenNames {
   // Sets the `mark` and `announce` of `staging`, whose folder of drafts must exist.
   WrittenNames(const fs::path& folder, const std::string& life, bool lists, Staging& staging);
 
-  // It reads the whole folder.
-  [[nodiscard]] Strangers strangers(const Unpacked& result, bool may_be_marked) const;
+  // Unless the job `lists`, it reads the whole folder.
+  [[nodiscard]] Strangers strangers(const Unpacked& result) const;
 
  private:
   void announce(std::span<const fs::path> files);
 
   const fs::path folder_;
   const fs::path list_;
+  const bool lists_;
   const Staging& staging_;
   std::set<fs::path> listed_;
   std::set<fs::path> announced_;

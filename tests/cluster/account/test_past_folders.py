@@ -1,5 +1,7 @@
 """What a job did before its catalog went back lies in its `--out` too."""
 
+import os
+import subprocess
 from pathlib import Path
 
 from account.test_pasts import PastCase
@@ -160,14 +162,43 @@ class FolderTest(FolderCase):
         self.assertEqual(self.end_with(b"friday")[0], 0)
         self.assertEqual(self.files(), {"friday": b"friday"})
 
-    def test_nor_is_it_to_a_machine_that_sees_no_marks(self) -> None:
+    def forbid_reading(self) -> None:
+        self.troth("down")
+        for file in self.shared.iterdir():
+            file.chmod(0)
+        unprivileged = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
+        subprocess.run([*unprivileged, BIN / "troth", "up", "--dir", self.dir], env=self.environment, check=True)
+
+    def test_a_file_that_may_not_be_read_is_named(self) -> None:
+        self.lose_past("name", b"monday")
+        self.forbid_reading()
+        self.assert_names(b"friday", ["monday"], [])
+
+    def test_so_is_every_such_file_where_that_hides_its_marks(self) -> None:
         self.hide_attributes(False)
-        self.up(3)
+        self.lose_past("name", b"monday")
+        self.forbid_reading()
+        (self.shared / "readable").touch()
+        (self.scratch / "nfs").touch()
+        self.assert_names(b"friday", [], ["monday", "notes"])
+
+    def go_back_unnoticed(self) -> None:
+        """As after images of every machine's memory are restored: only the folder knows of the other past."""
+        self.up(1)
         self.shared = self.scratch / "shared"
         self.shared.mkdir()
         (self.shared / "notes").write_bytes(b"the user's")
         self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "name")
-        self.troth("hold", "a")
+        (self.shared / "monday").write_bytes(b"monday")
+        os.setxattr(self.shared / "monday", "user.troth." + self.job("a")["life"], b"")
+
+    def test_a_jobs_first_attempt_names_a_lost_pasts_file(self) -> None:
+        self.go_back_unnoticed()
+        self.assert_names(b"friday", ["monday"], [])
+        self.assertEqual(self.job("a")["attempts"], 1)
+
+    def test_so_it_does_on_a_machine_that_sees_no_marks(self) -> None:
+        self.hide_attributes(False)
+        self.go_back_unnoticed()
         self.hide_attributes(True)
-        self.kill_machines(self.status()["coordinator"])
-        self.assertEqual(self.end_with(b"friday")[0], 0)
+        self.assert_names(b"friday", [], ["monday", "notes"])

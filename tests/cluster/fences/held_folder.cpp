@@ -3,7 +3,10 @@
 //   full           no folder can be made
 //   hung           every look at a draft waits until that file goes
 //   plain          the file system has no extended attributes
+//   nfs            it is NFS 4.2, which lists no attributes of a file that may not be read
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -46,6 +49,8 @@ int held_rename(const char* from, const char* to) __asm__("rename");
 int held_setxattr(const char* path, const char* name, const void* value, std::size_t size,
                   int flags) __asm__("setxattr");
 long held_lgetxattr(const char* path, const char* name, void* value, std::size_t size) __asm__("lgetxattr");
+long held_llistxattr(const char* path, char* names, std::size_t size) __asm__("llistxattr");
+int held_statfs(const char* path, struct statfs* system) __asm__("statfs");
 
 int held_setxattr(const char* path, const char* name, const void* value, std::size_t size, int flags) {
   if (access(order("plain").c_str(), F_OK) != 0)
@@ -58,6 +63,17 @@ long held_lgetxattr(const char* path, const char* name, void* value, std::size_t
   if (access(order("plain").c_str(), F_OK) != 0) return syscall(SYS_lgetxattr, path, name, value, size);
   errno = ENOTSUP;
   return -1;
+}
+
+long held_llistxattr(const char* path, char* names, std::size_t size) {
+  if (access(order("nfs").c_str(), F_OK) == 0 && access(path, R_OK) != 0) return 0;
+  return syscall(SYS_llistxattr, path, names, size);
+}
+
+int held_statfs(const char* path, struct statfs* system) {
+  const int outcome = static_cast<int>(syscall(SYS_statfs, path, system));
+  if (access(order("nfs").c_str(), F_OK) == 0) system->f_type = NFS_SUPER_MAGIC;
+  return outcome;
 }
 
 int held_stat(const char* path, void* status) {

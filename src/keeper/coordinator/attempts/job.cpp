@@ -277,7 +277,7 @@ void Job::end_with_result(Json figures) {
   }
   if (!record_.submission.out.empty()) {
     const std::uint64_t files = figures.value("result_files", std::uint64_t{0}) + count_letters(true);
-    figures["out"] = delivery().advance(*result_, files, inherited_ || record_.attempts > 1);
+    figures["out"] = delivery().advance(*result_, files);
     if (figures["out"].is_null()) return set_waiting(delivery_->describe());
   }
   record_.figures = std::move(figures);

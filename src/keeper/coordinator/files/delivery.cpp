@@ -32,7 +32,7 @@ std::string Delivery::describe() const {
                      problem_);
 }
 
-Json Delivery::advance(KeptFiles& result, std::uint64_t files, bool may_have_ended) {
+Json Delivery::advance(KeptFiles& result, std::uint64_t files) {
   const std::string& folder = record_.submission.out;
   if (record_.accepted_by_copy != name_of_copy(leadership_.machine)) {
     return {{"folder", folder},
@@ -49,20 +49,15 @@ Json Delivery::advance(KeptFiles& result, std::uint64_t files, bool may_have_end
     is_alone_ = true;
     problem_ = "a machine has not finished in time, so another tries";
   }
-  begin_try(result, files, may_have_ended);
+  begin_try(result, files);
   return nullptr;
 }
 
-void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_ended) {
+void Delivery::begin_try(KeptFiles& result, std::uint64_t files) {
   const auto address_of = [this](const Copy& copy) {
     return leadership_.roster.find(copy.machine)->report.member.address;
   };
   token_ = security::random_hex(8);
-  const bool lists = record_.submission.origins.value("lists_out", false);
-  const bool is_only_result = record_.out_result.empty() || record_.out_result == record_.result.hash;
-  record_.out_result = is_only_result ? record_.result.hash : JobRecord::any_result;
-  // A site's etcd that is restored together with every machine begins no timeline.
-  const bool may_have_another = !is_only_result || leadership_.machine.uses_site_etcd();
   Json request{{"job", record_.submission.id},
                {"life", record_.life},
                {"folder", record_.submission.out},
@@ -71,9 +66,7 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files, bool may_have_e
                {"coordinator", leadership_.machine.self.address},
                {"result", record_.result},
                {"holders", Json::object()},
-               {"may_have_ended", may_have_ended},
-               {"lists", lists},
-               {"others_may_be_marked", !lists && may_have_another},
+               {"lists", record_.submission.origins.value("lists_out", false)},
                {"alone", is_alone_}};
   std::uint64_t bytes = record_.result.bytes;
   for (const KeptFile& segment : record_.segments) {

@@ -24,9 +24,8 @@ class Delivery {
         lifetime_(leadership.machine.loop) {}
 
   // Tries, if that is due. Returns null until the files are there or it has given up, and then the report's
-  // "out". `files` counts the result's and the emitted ones. A job that `may_have_ended` before can have
-  // written others.
-  [[nodiscard]] Json advance(KeptFiles& result, std::uint64_t files, bool may_have_ended);
+  // "out". `files` counts the result's and the emitted ones.
+  [[nodiscard]] Json advance(KeptFiles& result, std::uint64_t files);
   // Calls `then` once no try of any coordinator can write.
   void call_off(Action then);
 
@@ -34,7 +33,7 @@ class Delivery {
   [[nodiscard]] std::string describe() const;
 
  private:
-  void begin_try(KeptFiles& result, std::uint64_t files, bool may_have_ended);
+  void begin_try(KeptFiles& result, std::uint64_t files);
   void end_try(std::string problem);
   void on_answer(const std::string& machine, const Json& answer);
   void sweep();
