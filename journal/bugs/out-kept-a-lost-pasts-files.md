@@ -11,7 +11,6 @@ A job ended and wrote its files. The catalog was restored from before that, the 
 | Keep the list in an extended attribute of the folder | ext4 has 4 KiB for all of a folder's, which its access lists need too |
 | Mark each file with an extended attribute | Chosen. Nothing shows, and the mark comes and goes with the file. NFS 3 has none, so there the list stays, with a checksum. |
 
-Finding marks costs one call for each entry of the folder. So only a job that has had a second attempt or coordinator looks.
 The list gets its own name by the same leased rename as the files, so a late writer cannot put an older one back.
 
 ## Machines that see the folder differently
@@ -20,16 +19,45 @@ An NFS 3 server marked its files. After a restore its client saw neither marks n
 
 | Option | Verdict |
 |---|---|
-| A writer that sees no marks names every other file, if another result may have been written | Sound, but not enough by itself. `troth down` and `up` begin a timeline, so at a site with only NFS 3 a user's notes failed `wait`. Three tests showed it. |
+| A writer that sees no marks names every other file, if another result may have been written | Not enough by itself. `troth down` and `up` begin a timeline, so at a site with only NFS 3 a user's notes failed `wait`. Three tests showed it. |
 | If `submit` sees no attributes, every machine lists | Chosen, with the first for the other jobs. The submission is the same in every past, so such a list is whole. |
 | Put the mark in the nanoseconds of the file's time, which NFS 3 carries | Not built. `touch` would remove it, and some file systems keep only seconds. |
 
-Another result may have been written once the job has been carried into a new timeline, or a try has begun for another hash. Its record keeps that. A second attempt or coordinator alone does not count.
-So a needless refusal takes a `submit` that saw attributes, a writer that sees none, and one of those two.
-
 A wrong guess: that marks in subfolders went unseen. A result's files cannot have folders.
 
-A site's etcd that is restored together with every machine begins no timeline, so with one they do count.
+## Knowing when to look
+
+At first only a job with a second attempt or coordinator looked for marks. A writer that sees none named the other files only after a new timeline, a try for another hash, or with a site's etcd.
+Each of those tests was added after a mix had got past the earlier ones. Two more were then found by reading, and both gave exit status 0 when tried:
+
+- Images of every machine's memory are restored. The job is in its first attempt, under its first coordinator and timeline.
+- The keeper may not read the lost past's file. `lgetxattr` gives `EACCES`, which was taken for no mark.
+
+The first shows that nothing in the cluster can say that there was no other past. Its tests put a marked file in the folder of a running job; no real images were restored.
+
+| Option | Verdict |
+|---|---|
+| Always list, and have no marks | The simplest, and the same on every file system. But the list can never be removed, and 6777516b left none. Of the cases that once failed, one compares the folder's names with `["early", "late"]`, and another waits until a file is alone there. Users' scripts do the same. |
+| Keep the list on the keepers' disks | They go back too |
+| Keep it above the folder | That may be another's, or not shared, and the list would not move with the folder |
+| Always look, and name every file whose mark cannot be read | Chosen. The record's `out_result`, the case for a site's etcd and two fields of the request went. |
+
+`llistxattr` needs no leave to read a file, so on a disk a colleague's private file is seen to be unmarked. Linux's NFS 4.2 client returns an empty list for such a file, with no error (`nfs4_listxattr_nfs4_user`), so there it is named.
+That is from the kernel's source, and the test imitates it. No real NFS was tried.
+
+The look is one call for each entry, and on a network's file system a round trip. A job of one file, from `submit` to the end of `wait`, on a busy host with ext4:
+
+| Other files in the folder | Without looking, ms | Looking, ms |
+|---|---|---|
+| 0 | 398, 316, 391 | 404, 379, 392 |
+| 100,000 | 432, 493, 562 | 1,311, 1,168, 1,285 |
+
+**The price.** Two set-ups now get exit status 1 with no fault at all, though the result's files are written:
+
+- `submit` sees attributes and the writer does not, as on an NFS 3 server and its client, and the folder has other files. To submit from a client, or to give a new folder, avoids it.
+- The folder is on NFS 4.2, and has a file that the keepers may not read.
+
+Neither can be told from a lost past. To excuse files that are older than the submission would trust the server's clock.
 
 **Left.** The list holds only names, so a user's file that takes one is blamed.
 
