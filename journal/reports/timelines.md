@@ -89,4 +89,3 @@ The catalog's moves, the restart of a minority of its holders or of one of two, 
 A Python `Job` follows from its first `send` or wait for a file. A client that fails says `the catalog has gone back`, and exits with 1. Discard the files that it wrote, and read the job again.
 Results, messages and emitted files of the lost past are set aside. Files that it has already written to a job's `--out` stay there, so move them away before the job ends again.
 Otherwise `wait` names those that the new result does not replace, and exits with 1. For that each file has an extended attribute, `user.troth.LIFE`. If `submit` or the machine that writes sees none, the names are listed in `.troth-LIFE.names` instead. Keep those if you copy the folder back. If `submit` sees attributes and that machine does not, as with an NFS 3 server and its client, then after a new timeline, or any restart with a site's etcd, `wait` names every other file, since it cannot tell whose they are. A job that is submitted again is another job, and knows nothing of those files.
-A checkpoint that lies unused through 1,024 timelines is dropped.

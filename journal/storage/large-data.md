@@ -80,8 +80,6 @@ Each segment has the [guarantees](../../docs/cluster/guarantees.md) of a whole r
 - A stopped cluster gives it only from a folder that has all the holders' folders below it.
 - A machine that is lost before its segment has been copied sends the job back to its last checkpoint.
 
-`troth run` keeps every result whole, since its cluster ends with the job.
-
 With `submit --out DIR`, the job waits until its files are also synced in `DIR`, where they get their names once all are whole. Each holder of a segment writes its own bytes, and reads them back.
 If one cannot, a holder of the head writes everything. So a folder that is not shared gets the files on that machine alone. They [spare the job's inputs](../../docs/programs/api.md), and belong to the keepers' account.
 
