@@ -89,4 +89,17 @@ Up to 17 domains still have no relays, since 16 readers of one round would pay t
 
 A relay with no room sends its children to its parent, and an evicted copy is sent again. So under a tight budget there is no bound.
 
-**The bound did not hold on real machines.** In one `tidewell` at e4e24fa7, with one attempt, a home sent 20 copies and served 157 operations. It is untraced. A victim's loans to thieves came at the same time, and are the first suspect.
+If a value's window is taken at every child of its home, its readers go to the home too. That needs some thousands of hot values awaited at once: 6,000 show it on 24 simulated machines.
+No other domain can stand in, since two relays could then wait for each other.
+
+## A false alarm
+
+A real `tidewell` that was recorded as e4e24fa7 had a home send 20 copies and serve 157 operations. **The wrong guess** was a victim's loans to thieves.
+The simulator's H-LU, with hints at 262,144 unknowns and without at 65,536, has no home that serves over four readers by the tree.
+
+That build almost certainly lacked the bound. Its commit was rebased onto b758fa62 three minutes after it was written, and the run took the later name. On 32 stand-ins with 16,384 unknowns, in turn:
+
+| | Copies | Operations |
+|---|---|---|
+| a7f3cc42, just before the bound | 19, 20, 20 | 101, 102, 102 |
+| With the bound | 15, 15, 15 | 83, 89, 81 |

@@ -184,9 +184,10 @@ TEST(HotValue, OutlastsWhatPassesThroughItsReadersCaches) {
 Word make_late(Word /*gate*/) { return 1; }
 
 // So many that some meet in a relay's table of windows.
+template <std::size_t Values>
 future<Word> await_many(const Arguments& /*unused*/) {
   const future<Word> gate = spawn<same>(pinned_to(1), Word{0}, 2'000'000);
-  std::vector<future<Word>> values(1500);
+  std::vector<future<Word>> values(Values);
   for (future<Word>& value : values) value = spawn<make_late>(pinned_to(1), gate);
   std::vector<future<Word>> words;
   for (Word machine = 0; machine < 24; ++machine) words.push_back(spawn<add_up>(pinned_to(machine), values));
@@ -195,8 +196,13 @@ future<Word> await_many(const Arguments& /*unused*/) {
 
 // The monitor counts the copies.
 TEST(HotValue, CostsItsHomeNoMoreWhenARelaysWindowIsTaken) {
-  EXPECT_GT(run_seeds(1, {.domains = 24}, program_of<await_many>(24 * 1500, 1527))[Probe::relayed_values],
-            0U);
+  EXPECT_GT(
+      run_seeds(1, {.domains = 24}, program_of<await_many<1500>>(24 * 1500, 1527))[Probe::relayed_values],
+      0U);
+}
+
+TEST(HotValue, DISABLED_NorWhenItsWindowIsTakenAtEveryChildOfItsHome) {
+  run_seeds(1, {.domains = 24}, program_of<await_many<6000>>(24 * 6000, 6027));
 }
 
 constexpr Word broadcasts = 40;
