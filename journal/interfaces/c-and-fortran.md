@@ -21,6 +21,7 @@ The checks of libraries took a shared libgfortran for a part of OpenBLAS, whose 
 
 - The module left it to the compiler to pack a section, by a `contiguous` parameter. gfortran 12 does not for the name of an `associate`, so a task got other elements in silence, and `troth_get` wrote to them. The module now packs for itself, with `select rank`. A C descriptor would be shorter, but its layout differs between compilers.
 - `troth_fail` in an OpenMP region was lost, and the task's result counted. Nothing ties a pool's thread to a task, so it fails the job, and that thread never returns.
+  Reading later showed the same of every other error there: `troth_view` gave `NULL`, a kernel skipped that term, and a sum of 10 came out as 1. All errors now take that one path.
 - An elemental `=` released a handle that a later element still had to read, so `u(2:3) = u(1:2)` was an error.
 
 ## The checking mode

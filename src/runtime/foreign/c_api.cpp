@@ -50,11 +50,16 @@ thread_local std::string latest_error;
 
 Handles& handles() { return running != nullptr ? running->handles : program().handles; }
 
-void note_error(std::string message) {
-  if (running == nullptr)
+void note_error(std::string message, const char* event = "a call failed") {
+  if (running != nullptr) {
+    if (running->failure.empty()) running->failure = std::move(message);
+  } else if (runtime::Domain* const domain = runtime::ProcessDomain::get()) {
+    // Nothing tells whose thread this is, and that task must not go on to give a result.
+    domain->fail(fmt::format("{} on a thread that a task has started: {}", event, message));
+    for (;;) pause();
+  } else {
     latest_error = std::move(message);
-  else if (running->failure.empty())
-    running->failure = std::move(message);
+  }
 }
 
 int guarded(const char* call, const auto& action) noexcept {
@@ -359,12 +364,7 @@ int troth_release(troth_handle* handle) { return troth_copy(handle, {}); }
 
 void troth_fail(const char* message) {
   if (message == nullptr || *message == 0) message = "troth_fail was called";
-  note_error(message);
-  runtime::Domain* const domain = runtime::ProcessDomain::get();
-  if (running != nullptr || domain == nullptr) return;
-  // Nothing tells whose thread this is, and that task must not go on to give a result.
-  domain->fail(fmt::format("troth_fail was called on a thread that a task has started: {}", message));
-  for (;;) pause();
+  note_error(message, "troth_fail was called");
 }
 
 const char* troth_error() { return (running != nullptr ? running->failure : latest_error).c_str(); }

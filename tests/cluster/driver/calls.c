@@ -26,9 +26,12 @@ static void* refuse_here(void* unused) {
   troth_fail("the pivot is zero");
   return unused;
 }
+static void* view_here(void* argument) {
+  return (void*)troth_view(*(const troth_handle*)argument, TROTH_DOUBLE, 1);
+}
 TASK(delegate) {
   pthread_t thread;
-  pthread_create(&thread, NULL, refuse_here, NULL);
+  pthread_create(&thread, NULL, count == 1 ? refuse_here : view_here, (void*)arguments);
   pthread_join(thread, NULL);
   troth_copy(result, arguments[0]);
 }
@@ -57,7 +60,7 @@ int main(int argc, char** argv) {
   troth_register("fulfil", fulfil, 2);
   troth_register("pass_on", pass_on, 1);
   troth_register("refuse", refuse, 1);
-  troth_register("delegate", delegate, 1);
+  troth_register("delegate", delegate, TROTH_ANY);
   troth_register("peek", peek, 1);
   troth_register("stray", stray, 1);
   troth_register("promised", promised, TROTH_ANY);
@@ -66,6 +69,10 @@ int main(int argc, char** argv) {
   if (troth_register("late", sum, 1) != 0) printf("late: %s\n", troth_error());
 
   troth_handle answer = {0}, array = {0}, kept = {0};
+  if (argc > 1) {
+    SHOW("view", "delegate", number(1), number(2));
+    return troth_finish() != 0;
+  }
   double* elements = troth_allocate(&array, TROTH_DOUBLE, 100000);
   for (int i = 0; i < 100000; ++i) elements[i] = 1;
   CALL(&kept, "pass_on", array);

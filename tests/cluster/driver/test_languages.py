@@ -66,6 +66,8 @@ class LanguagesTest(ProgramTest):
                 "driver's promise": "a driver has no promises",
                 "thread": "troth_fail was called on a thread that a task has started: the pivot is zero",
             })
+        self.assertIn("view: troth_get: a call failed on a thread that a task has started: troth_view: the handle",
+                      self.ended(program, "view", status=1).stdout)
 
     def test_fortran_gives_values_and_names_each_misuse(self) -> None:
         program = self.build(*FORTRAN, "-frecursive", "-std=f2018", "-Wall", "-Werror", "-fcheck=all,no-array-temps",
