@@ -62,3 +62,11 @@ Neither can be told from a lost past. To excuse files that are older than the su
 **Left.** The list holds only names, so a user's file that takes one is blamed.
 
 `wait` speaks of the moment when the job ended. Whatever changes the folder later is not seen, and that includes a later past which a second restore has undone.
+
+## What a second reading found
+
+The job's inputs were never named, and any file counts as one if it has the bytes of an input that the writer does not see at its path. So a lost past's copy of an input gave exit status 0, although it was marked.
+Inputs are now named like other files. That adds a needless refusal where marks cannot be read, or where a lost past listed an input's name.
+
+The folder is asked only when files are written. If a job ends in one past, writes again in a second, and a backup of the first is then restored, `wait` repeats the first verdict over the second's files.
+That was reproduced and is not mended. Refusing to write beside another result's files would fail a job that lost its result half way, and a client that looks for itself may not see the folder or its marks.

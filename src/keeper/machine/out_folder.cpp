@@ -249,7 +249,7 @@ Json write_out(Machine& machine, const Json& request) {
     Unpacked result =
         reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
     write_emitted_files(order, folder, staging, result);
-    return {{"written", true}, {"error", list_clashes(written.strangers(result), result.spared)}};
+    return {{"written", true}, {"error", list_clashes(written.strangers(), result.spared)}};
   } catch (const std::exception& error) {
     const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
                                          folder.string(), error.what());

@@ -62,7 +62,7 @@ void WrittenNames::announce(std::span<const fs::path> files) {
   sync_name(list_);
 }
 
-Strangers WrittenNames::strangers(const Unpacked& result) const {
+Strangers WrittenNames::strangers() const {
   std::set<fs::path> files = listed_;
   if (!lists_) files.insert(fs::directory_iterator(folder_), fs::directory_iterator{});
   Strangers found;
@@ -76,7 +76,7 @@ Strangers WrittenNames::strangers(const Unpacked& result) const {
     } else if (staging_.takes_marks) {
       is_own = has_mark(file, staging_.mark);
     }
-    if (is_own.value_or(true) && fs::is_regular_file(file) && !result.inputs.contains(file))
+    if (is_own.value_or(true) && fs::is_regular_file(file))
       (is_own.has_value() ? found.known : found.possible).push_back(file);
   }
   return found;

@@ -29,7 +29,7 @@ class WrittenNames {
   WrittenNames(const fs::path& folder, const std::string& life, bool lists, Staging& staging);
 
   // Unless the job `lists`, it reads the whole folder.
-  [[nodiscard]] Strangers strangers(const Unpacked& result) const;
+  [[nodiscard]] Strangers strangers() const;
 
  private:
   void announce(std::span<const fs::path> files);

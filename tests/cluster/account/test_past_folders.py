@@ -34,13 +34,13 @@ class FolderCase(PastCase):
 
 
 class FolderTest(FolderCase):
-    def lose_past(self, mode: str, *messages: bytes, machines: int = 1) -> None:
+    def lose_past(self, mode: str, *messages: bytes, machines: int = 1, options: tuple[object, ...] = ()) -> None:
         """Leaves the job held, as it was before it had those messages and was done."""
         self.up(machines)
         self.shared = self.scratch / "shared"
         self.shared.mkdir()
         (self.shared / "notes").write_bytes(b"the user's")
-        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, mode)
+        self.troth("submit", "--id", "a", "--out", self.shared, *options, "--", PEN_PAL, mode)
         self.troth("hold", "a")
         self.back_up(*(f"m{index}" for index in range(machines)))
         self.troth("up")
@@ -82,6 +82,13 @@ class FolderTest(FolderCase):
         (self.shared / "out-1").unlink()
         self.assertEqual(self.end_with(b"friday", b"")[0], 0)
         self.assert_folder_has({"out-0": b"friday"})
+
+    def test_a_file_is_named_although_it_has_the_bytes_of_an_input_that_is_gone(self) -> None:
+        given = self.scratch / "given"
+        given.write_bytes(b"monday")
+        self.lose_past("name", b"monday", options=("--input", given))
+        given.unlink()
+        self.assert_monday_is_named()
 
     def test_a_file_is_named_although_its_result_cannot_be_read(self) -> None:
         self.lose_past("name", b"monday")
