@@ -136,7 +136,7 @@ class Keeper {
     in_background([&] { requests_.accept_from(listener); });
     in_background([&] {
       try {
-        election_.greet();
+        election_.greet_first();
         publish_address();
         election_.run();
       } catch (const std::exception& refusal) {

@@ -93,6 +93,16 @@ void Election::try_guide() {
   machine_.leader_hint.await(share_of(allowance_));
 }
 
+void Election::greet_first() {
+  try {
+    greet();
+  } catch (const Expelled&) {
+    throw;
+  } catch (const std::exception& error) {
+    log_line(error.what());
+  }
+}
+
 bool Election::greet() {
   // Its id must come from the catalog, and not from whoever answers.
   if (machine_.uses_site_etcd() && machine_.identity.id().empty()) return false;

@@ -34,9 +34,8 @@ class Election {
 
   Election(Machine& machine, Tree& tree, catalog::Service& catalog, Reign reign);
 
-  // Exchanges catalog contacts with another keeper. Returns false if it knows some and none answered, and
-  // throws Expelled if this keeper may not join.
-  bool greet();
+  // Throws Expelled if this keeper may not join. After any other failure, run() greets again.
+  void greet_first();
 
   // Ends only by throwing Expelled.
   [[noreturn]] void run();
@@ -47,6 +46,8 @@ class Election {
   // `current` says whether the catalog has just named the leader.
   void seek(bool current);
   // Each returns whether another keeper answered. `referred` says that it is to be this one's guide.
+  // Exchanges catalog contacts with another keeper. Returns false if it knows some and none answered.
+  bool greet();
   bool greet_guide_from(const std::string& address);
   bool say_hello(const std::string& address, bool referred);
   void follow_leader_hint();

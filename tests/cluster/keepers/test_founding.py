@@ -65,6 +65,24 @@ class FoundingTest(KeeperCase):
         self.keeper(0, machines=1)
         self.troth("ready", "--machines", 1, "--timeout", 40)
 
+    def test_a_new_machine_joins_once_its_disk_takes_the_clusters_id(self) -> None:
+        self.keeper(0, machines=1)
+        self.troth("ready", "--machines", 1)
+        founder, folder = self.machine("m0")["keeper_pid"], self.folder("m1")
+        os.kill(founder, signal.SIGSTOP)
+        keeper = self.start("keeper", "--dir", folder, "--credentials", self.dir / "credentials", "--name", "m1",
+                            "--listen", "127.0.0.1:7001", "--join", FIRST, "--workers", 1)
+        self.addCleanup(keeper.communicate)
+        self.addCleanup(keeper.kill)
+        assert keeper.stderr
+        self.assertTrue(any("listens on" in line for line in keeper.stderr))
+        (folder / "keeper.spare.new").mkdir()
+        (folder / "keeper.spare.new/in the way").touch()
+        os.kill(founder, signal.SIGCONT)
+        self.assertTrue(any("keeper.spare.new" in line for line in keeper.stderr))
+        shutil.rmtree(folder / "keeper.spare.new")
+        self.troth("ready", "--machines", 2, "--timeout", 40)
+
     def test_an_interrupted_up_is_finished_by_repeating_it(self) -> None:
         for step in ("m0/keeper.json", "m0/address", "m2/keeper.json", "m0/catalog/records"):
             with self.start("up", "--dir", self.dir, "--machines", 3, "--workers", 1) as up:
