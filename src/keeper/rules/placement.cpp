@@ -243,9 +243,9 @@ void Placement::note_fit(const Names& machines) {
   if (stay_ > 0) --stay_;
 }
 
-bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now, bool restored) {
+bool Placement::note_no_memory(std::size_t working, const Fleet& fleet, Instant now, bool may_try_root) {
   ran_out_at_ = now;
-  if (!restored) least_from_root_ = std::max(least_from_root_, working + 1);
+  if (!may_try_root) least_from_root_ = std::max(least_from_root_, working + 1);
   const bool more = working < machines_possible(fleet);
   least_machines_ = more ? std::max(least_machines_, working + 1) : working;
   return more;

@@ -94,7 +94,7 @@ class Placement {
 
   // An attempt on that many has run out of memory. Returns whether a later one may get more.
   [[nodiscard]] bool note_no_memory(std::size_t working, const Fleet& fleet, Instant now,
-                                    bool restored = false);
+                                    bool may_try_root = false);
   // The same, for an attempt that had as many `machines` as it may, which were not the largest.
   [[nodiscard]] bool note_small_machines(const Names& machines, const Fleet& fleet);
   // It has come as far from its root as its checkpoint had, on fewer machines.

@@ -230,7 +230,9 @@ RestartPolicy::Decision RestartPolicy::on_no_memory(const Facts& facts) {
   if (facts.is_narrow_trunk) return {Step::restart_wide, "on one of its machines, " + text};
   if (verdict.subject == "disk" && placement_.note_full_disk(machine, facts.fleet))
     return {Step::restart, fmt::format("it does without {}, where it ran {}", machine, text)};
-  if (placement_.note_no_memory(facts.working.size(), facts.fleet, facts.now, facts.restored))
+  // A driver's job would lose its remotes in a trial from its root.
+  const bool may_try_root = facts.restored && !record_.submission.driven;
+  if (placement_.note_no_memory(facts.working.size(), facts.fleet, facts.now, may_try_root))
     return {Step::restart_on_more, fmt::format("on only {} of its machines, {}", facts.working.size(), text)};
   if (placement_.note_small_machines(facts.working, facts.fleet))
     return {Step::restart_on_more, "on smaller machines than it may have, " + text};

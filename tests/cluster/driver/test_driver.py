@@ -237,6 +237,36 @@ class LossesTest(DriverTest):
         self.assertIn("and with them any call that had not ended", self.end(1))
 
 
+class AbsenceTest(DriverTest):
+    def kill_every_holder(self) -> list[str]:
+        """Of a driver's checkpoint, but not of its program, for which any job would wait."""
+        self.up(5)
+        while True:
+            job = self.connect(TROTH_CHECKPOINT_MS=100, TROTH_SUBMIT="--machines 2")
+            self.await_checkpoint(job)
+            self.await_checkpoint(job)
+            holders = [each["name"] for each in self.status()["machines"] if each["node_pids"]]
+            if len(holders) == 2 and any(copy["machine"] not in holders for copy in self.job(job)["input_copies"]):
+                break
+            self.end()
+            self.troth("delete", job)
+        self.kill_machines(*holders)
+        eventually("it misses them", lambda: "machines that are down" in self.job(job).get("waiting", ""))
+        return holders
+
+    def test_remotes_outlast_an_absence_after_which_another_job_would_have_begun_again(self) -> None:
+        self.kill_every_holder()
+        time.sleep(time.time() - self.status()["jobs"][0]["submitted_at"])
+        self.troth("up")
+        self.assertEqual(self.ask("get first"), "55")
+        self.end()
+
+    def test_remotes_are_given_up_when_their_machines_are_forgotten(self) -> None:
+        self.troth("forget", "--force", *self.kill_every_holder())
+        self.assertRegex(self.ask("get first"), "^error: .* lost ")
+        self.end(1)
+
+
 class RerunsTest(DriverTest):
     def test_a_value_that_was_returned_is_never_contradicted(self) -> None:
         self.up(2)

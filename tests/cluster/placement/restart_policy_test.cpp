@@ -267,5 +267,17 @@ TEST_F(OneDecision, AJobLacksMemoryOnlyOnAllItsMachinesAndFromItsRoot) {
   EXPECT_EQ(decide(Trouble::no_memory).step, Step::fail);
 }
 
+TEST_F(OneDecision, ADriversJobWaitsForTheMachinesThatItsCheckpointNeeds) {
+  facts.restored = true;
+  facts.fleet.back().up = false;
+  for (const bool is_driven : {false, true}) {
+    record.submission.driven = is_driven;
+    EXPECT_EQ(decide(Trouble::no_memory).step, Step::restart_on_more);
+    Bid bid{.has_run = true};
+    placement.ask(bid, facts.fleet, Placement::usually_acceptable(facts.fleet), facts.now + 1h);
+    EXPECT_EQ(bid.least, is_driven ? 3U : 2U);
+  }
+}
+
 }  // namespace
 }  // namespace troth::keeper::restarts

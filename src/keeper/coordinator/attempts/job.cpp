@@ -185,11 +185,11 @@ void Job::publish(std::string_view prefix, Json value) {
 void Job::advance(const Tallies& tallies) {
   if (!has_ended(record_.state)) guard_inputs();
   if (!has_ended(record_.state)) review_crew();
-  if (const std::size_t up = up_when_missed_ ? leadership_.roster.count_up() : 0;
-      up > up_when_missed_.value_or(0)) {
-    up_when_missed_ = up;
+  if (up_when_missed_) {
+    const std::size_t up = leadership_.roster.count_up();
     // Others that were cut off with it are close behind.
-    not_before_ = up == leadership_.roster.entries().size() ? now() : now() + 1s;
+    if (up > std::exchange(*up_when_missed_, up)) not_before_ = now() + 1s;
+    if (up == leadership_.roster.entries().size()) not_before_ = now();
   }
   if (!current_ && root_at_ && now() > missed_at_ + Placement::longest_idle_claim) placement_.step_aside();
   if (has_ended(record_.state)) return;

@@ -284,7 +284,12 @@ bool Job::awaits_checkpoint(bool lacks_only_young) {
     searches_ = 0;
     missed_at_ = now();
   }
-  if (!root_at_ || has_young) {
+  // A driver forgets the calls that a checkpoint has, so its job cannot start over without loss.
+  const bool is_irreplaceable = record_.submission.driven && !lacks_only_young;
+  if (is_irreplaceable) {
+    const Instant since = up < roster.entries().size() ? now() : missed_at_;
+    root_at_ = std::max(root_at_.value_or(since), since + longest_wait_for_checkpoint);
+  } else if (!root_at_ || has_young) {
     // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
     const Duration least =
         partners_wanted(roster.entries().size()) > 1 && !lacks_only_young ? partition_patience : 0s;
@@ -305,10 +310,11 @@ bool Job::awaits_checkpoint(bool lacks_only_young) {
   } else if (up < roster.entries().size() && now() < *root_at_) {
     not_before_ = *root_at_;
     up_when_missed_ = up;
-    stop(
-        fmt::format("machines that are down may have the rest of the checkpoint; unless they return within "
-                    "{} s, the job {}",
-                    std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count(), outcome));
+    stop("machines that are down may have the rest of the checkpoint; " +
+         (is_irreplaceable
+              ? "the job waits until they return, or for `troth forget`"
+              : fmt::format("unless they return within {} s, the job {}",
+                            std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count(), outcome)));
   } else {
     log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it {}", record_.submission.id,
                          outcome));
