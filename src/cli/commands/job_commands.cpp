@@ -200,7 +200,7 @@ void run_hold(const JobCommandOptions& options) {
       throw std::runtime_error(fmt::format("job {} has ended as {}", options.job, state));
     if (!job.at("held"))
       throw std::runtime_error(fmt::format("job {} has been resumed meanwhile", options.job));
-    if (job.at("state") == "held") {
+    if (job.at("state") == "held" && !job.value("is_stopping", false)) {
       if (const std::string waiting = job.at("waiting"); waiting.ends_with(keeper::unsaved_work))
         progress.interject("troth: " + waiting);
       return;

@@ -4,7 +4,7 @@ add_executable(relay_race relay_race.cpp)
 target_link_libraries(relay_race PRIVATE troth::troth)
 set_target_properties(relay_race PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite IN ITEMS Notice SmallNotice Resizing Hold Priority Allocation Replacement)
+foreach(suite IN ITEMS Notice SmallNotice Resizing Hold SlowHold Priority Allocation Replacement)
   troth_cluster_test(giving_way_${suite} -m unittest -v test_giving_way.${suite}Test)
 endforeach()
 foreach(suite IN ITEMS Notice Resizing Hold Priority)

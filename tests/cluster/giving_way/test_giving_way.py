@@ -169,6 +169,20 @@ class ResizingTest(RaceCase):
         self.assert_nothing_repeated(job)
 
 
+class SlowHoldTest(ClusterTest):
+    def test_a_hold_waits_for_nodes_whose_keeper_has_yet_to_hear_of_it(self) -> None:
+        self.up(3)
+        job = self.submit_held()
+        self.await_checkpoint(job)
+        status = self.status()
+        slow, other = (each for each in status["machines"] if each["name"] != status["coordinator"])
+        node = self.node_pid(other["name"])
+        os.kill(slow["keeper_pid"], signal.SIGSTOP)
+        os.kill(node, signal.SIGKILL)
+        self.troth("hold", job)
+        self.assertEqual(self.machine(slow["name"])["state"], "down", "its nodes run, and it is not given up")
+
+
 class HoldTest(RaceCase):
     def test_a_held_job_frees_its_machines_and_ends_on_others_after_down_and_up(self) -> None:
         self.up(4, *LONG_GRACE)

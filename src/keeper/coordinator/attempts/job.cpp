@@ -561,6 +561,8 @@ Json Job::summary() const {
   summary["waiting"] = leave_of_all() && crew_.is_vacating() ? "saving the work of its groups" : waiting_;
   summary["waits_for"] = waits_for_;
   summary["held"] = saved_.held;
+  if (const auto runs = std::bind_front(&Job::may_have_earlier_nodes, this); state() == "held")
+    summary["is_stopping"] = std::ranges::any_of(latest_, runs) || std::ranges::any_of(earlier_, runs);
   summary["idle"] = is_idle();
   if (saved_.is_unattended) summary["waiting"] = "its driver is silent";
   if (saved_.submission.driven) summary["desk"] = desk();

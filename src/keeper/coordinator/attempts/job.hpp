@@ -195,6 +195,7 @@ class Job {
   void span_all_attempts(Json& figures, Usage& usage, double restored_work_seconds) const;
 
   void bench(const Names& machines);
+  [[nodiscard]] bool may_have_earlier_nodes(const std::string& machine) const;
   [[nodiscard]] bool awaits_earlier_nodes();
   void lay_out();
   [[nodiscard]] bool spares_checkpoint();

@@ -213,6 +213,17 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
   stop(decision.reason);
 }
 
+bool Job::may_have_earlier_nodes(const std::string& machine) const {
+  const Roster::Entry* const entry = leadership_.roster.find(machine);
+  if (entry == nullptr || entry->is_given_up()) return false;
+  const auto share = entry->report.shares.find(record_.submission.id);
+  if (share == entry->report.shares.end()) return entry->state != "up";
+  if (current_ && !current_->order().is_trunk && !share->second.group_pids.empty()) return true;
+  // One that has prepared may have its layout on the way.
+  return !(share->second.pids.empty() && share->second.domains.empty()) &&
+         !(current_ && share->second.token == current_->order().token);
+}
+
 // No task may run twice at once, and a machine that this attempt leaves out may be slow to stop.
 bool Job::awaits_earlier_nodes() {
   if (!std::exchange(knows_earlier_, true)) {
@@ -220,16 +231,7 @@ bool Job::awaits_earlier_nodes() {
       if (!entry.has_had_state || entry.report.shares.contains(record_.submission.id)) earlier_.insert(name);
     }
   }
-  std::erase_if(earlier_, [this](const std::string& name) {
-    const Roster::Entry* const entry = leadership_.roster.find(name);
-    if (entry == nullptr || entry->is_given_up()) return true;
-    const auto share = entry->report.shares.find(record_.submission.id);
-    if (share == entry->report.shares.end()) return entry->state == "up";
-    if (!current_->order().is_trunk && !share->second.group_pids.empty()) return false;
-    // One that has prepared may have its layout on the way.
-    return (share->second.pids.empty() && share->second.domains.empty()) ||
-           share->second.token == current_->order().token;
-  });
+  std::erase_if(earlier_, [this](const std::string& name) { return !may_have_earlier_nodes(name); });
   if (!earlier_.empty()) waiting_ = "waiting for its earlier nodes on " + *earlier_.begin() + " to stop";
   return !earlier_.empty();
 }
