@@ -489,12 +489,6 @@ void BlobStore::note_term(std::uint64_t term) {
   *std::exchange(term_over_, std::make_shared<std::atomic<bool>>()) = true;
 }
 
-void BlobStore::forget_stamps() {
-  const std::lock_guard lock(mutex_);
-  term_ = 0;
-  for (auto& [path, stamp] : stamps_) stamp = std::min(stamp, Stamp{0, 1});
-}
-
 fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp,
                          const Names& sources) {
   const fs::path folder = kept_ / ("node" + std::to_string(node));

@@ -9,6 +9,7 @@
 //    hours.
 // 2. A kept file goes only by a request with a later stamp than the one that kept it, or when a synced and
 //    checked copy takes its name. One that reads wrongly, or not at all, is reported and stays.
+//    A term here is its rank; see TimelineFence.
 // 3. A sound cached file is never replaced, so its Fingerprint lasts while an attempt uses it.
 //
 // Every method may block, and may be called from any thread.
@@ -97,8 +98,6 @@ class BlobStore {
   fs::path keep(const std::string& job, const Blob& blob, unsigned node, Stamp stamp, const Names& sources);
   // A copy that an earlier coordinator asked for is `over`, as for obtain().
   void note_term(std::uint64_t term);
-  // Terms go back with the catalog, so any request of a new timeline is later than those so far.
-  void forget_stamps();
   // Those of these kept names that have a file which reads right from the disk now.
   [[nodiscard]] std::set<std::string> sound_among(const std::set<std::string>& names);
   [[nodiscard]] std::vector<fs::path> kept_files();

@@ -26,12 +26,6 @@ void SpentInputs::note_deleted(const Deletions& deleted, std::uint64_t term) {
   deleted_.trim();
 }
 
-void SpentInputs::forget_term() {
-  const std::lock_guard lock(mutex_);
-  term_ = 0;
-  of_this_term_ = {};
-}
-
 bool SpentInputs::is_deleted(const std::string& life) {
   const std::lock_guard lock(mutex_);
   return of_this_term_.contains(life);

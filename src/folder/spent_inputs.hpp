@@ -10,14 +10,12 @@ namespace troth::keeper {
 
 // Only what this process is told counts. The folder's own list may have a job that a restore brought back.
 // So may what was said in an earlier term, since a site's etcd can go back under keepers that run.
-// Thread-safe.
+// A term here is its rank; see TimelineFence. Thread-safe.
 class SpentInputs {
  public:
   void note_deleted(const Deletions& deleted, std::uint64_t term);
   // The coordinator of that term has the job. Within one term that may be older news than its deletion.
   void note_present(const std::string& life, std::uint64_t term);
-  // Terms go back with the catalog, so any of a new timeline is later.
-  void forget_term();
   [[nodiscard]] bool is_deleted(const std::string& life);
   // A release has dealt with those jobs, and knew which of their files a later job of the same id wants.
   void note_released(Lives lives);

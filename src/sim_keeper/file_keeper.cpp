@@ -51,7 +51,8 @@ void FileKeeper::keep_one(const KeepRequest& request, const Blob& blob, const Na
   machine_.disk.cache.erase(blob.hash);
 }
 
-Json FileKeeper::keep(const KeepRequest& request) {
+Json FileKeeper::keep(KeepRequest request) {
+  request.stamp.term = fence.admit(request.timeline, request.stamp.term);
   spent_.note_present(request.life, request.stamp.term);
   if (spent_.is_deleted(request.life)) throw Refusal("the job has been deleted");
   Names sources = request.sources;
@@ -78,6 +79,7 @@ void FileKeeper::remove(const std::string& name, Stamp stamp) {
 }
 
 Json FileKeeper::release(const Json& request, const std::string& boot) {
+  const std::uint64_t term = fence.admit(request.at("timeline"), request.at("term"));
   Json answer = Json::object();
   if (request.contains("wanted") && request.at("boot") == boot) {
     const Evidence evidence = request;
@@ -89,15 +91,15 @@ Json FileKeeper::release(const Json& request, const std::string& boot) {
       stray.is_unaccepted = kept.is_unaccepted;
       stray.is_provisional = kept.is_provisional;
       stray.is_sound = true;
-      is_spent_by(evidence, stray) ? remove(name, request.at("stamp")) : strays.push_back(stray);
+      is_spent_by(evidence, stray) ? remove(name, {term, request.at("stamp").at("serial")})
+                                   : strays.push_back(stray);
     }
     answer = {{"strays", strays}, {"complete", true}};
   }
   if (request.contains("present") && request.at("boot") == boot) {
-    for (const std::string& life : request["present"].get<Lives>().each())
-      spent_.note_present(life, request.at("term"));
+    for (const std::string& life : request["present"].get<Lives>().each()) spent_.note_present(life, term);
   }
-  if (request.contains("deleted")) spent_.note_deleted(request["deleted"], request.at("term"));
+  if (request.contains("deleted")) spent_.note_deleted(request["deleted"], term);
   return answer;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "folder/spent_inputs.hpp"
+#include "folder/timeline_fence.hpp"
 #include "sim_keeper/network.hpp"
 
 namespace troth::keeper::simulated {
@@ -20,15 +21,12 @@ class FileKeeper {
   void cache(const FilePointer& file) { machine_.disk.cache[file->blob().hash] = file; }
 
   // These answer the requests of their names.
-  [[nodiscard]] Json keep(const KeepRequest& request);
+  [[nodiscard]] Json keep(KeepRequest request);
   [[nodiscard]] Json release(const Json& request, const std::string& boot);
   void note_accepted(const std::string& life);
   void note_done(const std::string& job, const std::vector<Blob>& blobs);
 
-  void on_new_timeline() {
-    stamps_.clear();
-    spent_.forget_term();
-  }
+  TimelineFence fence;
 
  private:
   void keep_one(const KeepRequest& request, const Blob& blob, const Names& sources);

@@ -49,9 +49,7 @@ void Keeper::on_board(const Names& keys) {
   if (!keys.empty() && keys.front().empty()) {
     for (const auto& [id, part] : process.machine->disk.parts) ids.insert(id);
     for (const auto& [id, job] : jobs_) ids.insert(id);
-    const std::string timeline = board.find(timeline_key)->at("id");
-    if (const std::string before = std::exchange(timeline_, timeline); !before.empty() && before != timeline)
-      files.on_new_timeline();
+    files.fence.follow(board.find(timeline_key)->at("id"));
     report_soon();
   }
   for (const std::string& id : ids) follow(id);

@@ -61,7 +61,6 @@ class Keeper {
   Report report_{.member = self};
   Deferred reporter_{loop, [this] { send_report(); }};
   std::map<std::string, Job> jobs_;
-  std::string timeline_;
   bool is_let_go_ = false;
 };
 

@@ -14,6 +14,7 @@ void Monitor::on_commit(const std::vector<catalog::Write>& writes) {
     if (key.starts_with(mail_prefix) && value) note_mail(key, *value, true);
     if (key != members_key || !value) continue;
     const Json members = Json::parse(*value);
+    log_line("the catalog lists " + to_text(members.at("addresses")));
     custody_.note_members(members.at("addresses").size() -
                           members["addresses"].count(members.value("departing", "")));
   }
@@ -58,6 +59,7 @@ void Monitor::note_job(JobRecord record, bool is_new_write) {
   if (is_new_job && !has_ended(job.state)) promise(job.submission.program, Custody::Kind::input);
   if (is_new_write && job.checkpoint != before.checkpoint && job.checkpoint.attempt > 0) {
     count("checkpoints");
+    log_line(fmt::format("job {}: cut {}.{} is committed", id, job.checkpoint.attempt, job.checkpoint.epoch));
     if (job.checkpoint == before.young.cut) count("promotions");
     check_commit(job.checkpoint);
   }

@@ -1,5 +1,7 @@
 #include "sim_keeper/part_keeper.hpp"
 
+#include <fmt/format.h>
+
 #include "control/restorable.hpp"
 #include "sim_keeper/monitor.hpp"
 
@@ -26,7 +28,9 @@ HeldParts PartKeeper::held_of(const std::string& job, const Checkpoint& checkpoi
 void PartKeeper::erase(const std::string& job, const std::function<bool(const Checkpoint&)>& is_needless) {
   std::erase_if(machine_.disk.parts, [&](const auto& each) {
     if (each.first != job || !is_needless(each.second.checkpoint)) return false;
-    monitor_.on_erased(each.second.checkpoint);
+    const Checkpoint& cut = each.second.checkpoint;
+    log_line(fmt::format("job {}: a part of cut {}.{} goes", job, cut.attempt, cut.epoch));
+    monitor_.on_erased(cut);
     return true;
   });
 }

@@ -64,6 +64,7 @@ struct KeepRequest {
   std::string life;
   std::vector<Blob> blobs;
   Names sources;  // addresses
+  std::string timeline;
   Stamp stamp;
   unsigned copies = 1;  // on that machine
   bool is_result = false;
@@ -73,7 +74,7 @@ struct KeepRequest {
   std::vector<Blob> unrecorded;  // letters that the catalog lacks
   bool reread = false;           // copies that it has count only once they have been read
 };
-TROTH_JSON(KeepRequest, job, life, blobs, sources, stamp, copies, is_result, provisional, was_confirmed,
-           accepted, unrecorded, reread)
+TROTH_JSON(KeepRequest, job, life, blobs, sources, timeline, stamp, copies, is_result, provisional,
+           was_confirmed, accepted, unrecorded, reread)
 
 }  // namespace troth::keeper

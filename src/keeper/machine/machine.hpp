@@ -8,6 +8,7 @@
 #include "folder/disk_watch.hpp"
 #include "folder/identity.hpp"
 #include "folder/spent_inputs.hpp"
+#include "folder/timeline_fence.hpp"
 #include "keeper/machine/annex_notes.hpp"
 #include "keeper/machine/domain_process.hpp"
 #include "keeper/machine/join_probe.hpp"
@@ -34,6 +35,7 @@ struct Machine {
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
   SpentInputs spent_inputs;
+  TimelineFence fence;
   CheckpointStore checkpoints;
   AnnexNotes annex_notes{self.dir};
   StallWatch stalls;

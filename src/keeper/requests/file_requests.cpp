@@ -51,7 +51,8 @@ FileRequests::FileRequests(RequestTable& table, Machine& machine, Tree& tree, ca
     return Json::object();
   });
   table.add("note_deletions", [this](const Json& request) {
-    hear_of(request.at("deleted"), machine_.loop.ask([&] { return tree_.version().term; }));
+    hear_of(request.at("deleted"),
+            machine_.loop.ask([&] { return machine_.fence.rank(tree_.version().term); }));
     await_clean_era();
     return Json::object();
   });
@@ -62,6 +63,7 @@ FileRequests::FileRequests(RequestTable& table, Machine& machine, Tree& tree, ca
 
 Json FileRequests::keep(const KeepRequest& request) {
   machine_.require_disk();
+  const Stamp stamp{machine_.fence.admit(request.timeline, request.stamp.term), request.stamp.serial};
   Names sources = request.sources;
   std::erase(sources, machine_.self.address);
   Names paths(std::min(request.copies, 2U));
@@ -73,7 +75,7 @@ Json FileRequests::keep(const KeepRequest& request) {
   }
   const std::string& job = request.job;
   const std::string& life = request.life;
-  machine_.spent_inputs.note_present(request.life, request.stamp.term);
+  machine_.spent_inputs.note_present(request.life, stamp.term);
   // A later job of that id may own some of the same files.
   const auto is_deleted = [&] { return machine_.spent_inputs.is_deleted(request.life); };
   if (is_deleted()) throw Refusal("the job has been deleted");
@@ -81,7 +83,7 @@ Json FileRequests::keep(const KeepRequest& request) {
   Names made;
   if (!request.accepted) note_unaccepted(machine_.dir(), job, life, blobs);
   const std::shared_ptr<void> ending(nullptr, [&](void*) {
-    if (is_deleted()) return run_logged([&] { take_back(made, request.stamp); });
+    if (is_deleted()) return run_logged([&] { take_back(made, stamp); });
     if (request.accepted) return note_owner(machine_.dir(), job, life, nameless);
     if (nameless.size() == blobs.size()) return note_unaccepted(machine_.dir(), job, life, blobs);
     forget_owners(machine_.dir(), {kept_name(job, blobs.front())});
@@ -94,7 +96,7 @@ Json FileRequests::keep(const KeepRequest& request) {
     for (unsigned node = 0; node < paths.size(); ++node) {
       std::string path;
       try {
-        path = machine_.blobs.keep(job, blob, node, request.stamp, sources);
+        path = machine_.blobs.keep(job, blob, node, stamp, sources);
       } catch (const std::runtime_error& error) {
         if (node == 0 || !marked.empty()) throw;
         answer["shortfall"] = error.what();  // the first copies are sound all the same
@@ -144,6 +146,7 @@ void FileRequests::take_back(const Names& names, Stamp stamp) {
 }
 
 Json FileRequests::release(const Json& request) {
+  const std::uint64_t term = machine_.fence.admit(request.at("timeline"), request.at("term"));
   Json answer = Json::object();
   // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
   if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
@@ -154,9 +157,8 @@ Json FileRequests::release(const Json& request) {
       stray.is_damaged = is_sound == false;
       sorting.complete = sorting.complete && is_sound.has_value();
     }
-    const bool removed = machine_.blobs.release(sorting.spent, request.at("stamp"), [this](const auto& gone) {
-      forget_owners(machine_.dir(), gone);
-    });
+    const bool removed = machine_.blobs.release(sorting.spent, {term, request.at("stamp").at("serial")},
+                                                std::bind_front(forget_owners, machine_.dir()));
     if (const std::unique_lock idle(keeping_, std::try_to_lock); idle)
       drop_idle_marks(machine_.dir(), request["wanted"]);
     if (removed) machine_.spent_inputs.note_released(request.at("settled"));
@@ -166,15 +168,14 @@ Json FileRequests::release(const Json& request) {
   try {
     if (request.contains("present") && request.at("boot") == machine_.self.boot) {
       const Lives present = request["present"];
-      for (const std::string& life : present.each())
-        machine_.spent_inputs.note_present(life, request.at("term"));
+      for (const std::string& life : present.each()) machine_.spent_inputs.note_present(life, term);
       revoke_deletions(machine_.dir(), deleted_at_start_, present, request.at("standing"));
       const Deletions known = read_deletions(machine_.dir() / deletions_file);
       answer.update({{"knew_deleted", known.lives}, {"knew_superseded", known.superseded_results}});
     }
     if (request.contains("revived"))
       revoke_deletions(machine_.dir(), {.lives = request["revived"]}, request["revived"], {});
-    if (request.contains("deleted")) hear_of(request["deleted"], request.at("term"));
+    if (request.contains("deleted")) hear_of(request["deleted"], term);
     if (request.contains("remade"))
       revoke_deletions(machine_.dir(), {.old_results = request["remade"]}, {}, request["remade"]);
     if (request.contains("standing"))

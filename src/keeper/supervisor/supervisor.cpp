@@ -30,12 +30,9 @@ Supervisor::Supervisor(Machine& machine, Tree& tree)
 void Supervisor::on_board(const Names& changed_keys) {
   if (std::ranges::count(changed_keys, timeline_key) > 0) {
     machine_.checkpoints.note_timeline(*tree_.find(timeline_key));
-    if (has_board_) {
-      machine_.blobs.forget_stamps();
-      machine_.spent_inputs.forget_term();
-    }
+    machine_.fence.follow(tree_.find(timeline_key)->at("id"));
   }
-  machine_.blobs.note_term(tree_.version().term);
+  machine_.blobs.note_term(machine_.fence.rank(tree_.version().term));
   std::set<std::string> ids = std::exchange(has_board_, true) ? std::set<std::string>() : stakes_;
   std::set<std::string> ended;
   for (const std::string& key : changed_keys) {

@@ -290,6 +290,7 @@ void BlobReplicator::advance() {
                             .life = charge_.life,
                             .blobs = charge_.blobs,
                             .sources = sources,
+                            .timeline = leadership_.ledger.moment().timeline,
                             .stamp = leadership_.next_stamp(),
                             .copies = charge_.is_result && wanted == 1 ? 2U : 1U,
                             .is_result = charge_.is_result,

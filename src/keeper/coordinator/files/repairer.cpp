@@ -524,6 +524,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   for (const Json lives{{"listed", listed},
                         {"settled", deleted_.lives},
                         {"ended", ended},
+                        {"timeline", leadership_.ledger.moment().timeline},
                         {"term", leadership_.stamp.term}};
        Release & release : releases)
     release.request.update(lives);
