@@ -8,16 +8,21 @@
 
 namespace troth::keeper::simulated {
 
-// A transaction is one step, so a job's letters count before its end in the same one.
+// A transaction is one step, so a job's letters count before its end in the same one. And machines that it
+// forgets have gone before its letters come.
 void Monitor::on_commit(const std::vector<catalog::Write>& writes) {
+  std::optional<std::size_t> listed;
   for (const auto& [key, value] : writes) {
-    if (key.starts_with(mail_prefix) && value) note_mail(key, *value, true);
     if (key != members_key || !value) continue;
     const Json members = Json::parse(*value);
     log_line("the catalog lists " + to_text(members.at("addresses")));
-    custody_.note_members(members.at("addresses").size() -
-                          members["addresses"].count(members.value("departing", "")));
+    listed = members["addresses"].size() - members["addresses"].count(members.value("departing", ""));
   }
+  if (listed == 1U) custody_.note_members(*listed);
+  for (const auto& [key, value] : writes) {
+    if (key.starts_with(mail_prefix) && value) note_mail(key, *value, true);
+  }
+  if (listed) custody_.note_members(*listed);
   for (const auto& [key, value] : writes) {
     if (key.starts_with(job_prefix))
       value ? note_job(Json::parse(*value), true) : note_erasure(key.substr(job_prefix.size()));

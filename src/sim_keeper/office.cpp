@@ -90,7 +90,7 @@ void Office::seek() {
   if (lookup.status == Status::ok)
     leader_ = is_first ? Leader{.moment = {security::random_hex(8)}}
                        : Json::parse(lookup.record.value).get<Leader>();
-  if (!std::exchange(overthrows_, false) && leader_.term > 0 && leader_.boot != keeper_.self.boot &&
+  if (!std::exchange(overthrows_, false) && !leader_.boot.empty() && leader_.boot != keeper_.self.boot &&
       attach(leader_))
     return;
   if (lookup.status == Status::ok && (!leaves || now() > lost_at_ + leavers_abstention))
@@ -124,6 +124,7 @@ void Office::stand(Leader leader, catalog::Version version) {
   const catalog::Listing listing = catalog.list("", 2s);
   if (std::ranges::count(listing.records, record.value, &catalog::Record::value) == 0) return;
   log_line(fmt::format("coordinating, in term {}", leader.term));
+  leader_.term = leader.term;  // its predecessor may still reign, with a board that is out of date
   const Action on_deposed = [this, term = leader.term] {
     keeper_.loop.post([this, term] {
       if (!coordinator_ || keeper_.board.version().term != term) return;

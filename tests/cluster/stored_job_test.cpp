@@ -91,7 +91,9 @@ std::vector<catalog::Record> records_after(const std::function<void(Ledger&)>& w
   static auto& loops = *new std::list<Loop>;
   StoreInMemory& store = stores.emplace_back();
   Loop& loop = loops.emplace_back();
-  Ledger ledger(loop, store, {leader_key, to_text(Leader()), 1}, [] {});
+  // An idle ledger looks whether its record is still there.
+  const catalog::Version version = store.put(leader_key, to_text(Leader()), catalog::absent, {}).version;
+  Ledger ledger(loop, store, {leader_key, to_text(Leader()), version}, [] {});
   write(ledger);
   ledger.confirm([&loop] { loop.stop(); });
   loop.run();

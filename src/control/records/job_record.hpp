@@ -54,7 +54,8 @@ struct JobRecord {
   std::uint32_t attempts = 0;
   std::uint32_t cores = 0;  // this and the next are of the latest
   std::uint64_t peak_bytes = 0;
-  std::string timeline;  // in which this was written
+  std::string timeline;             // in which this was written
+  bool may_have_lost_past = false;  // in which it ended otherwise, or had other letters
   Checkpoint checkpoint;
   Names checkpointed_on;                 // that attempt's machines, unless it takes all of a large cluster
   std::uint32_t checkpoint_working = 0;  // how many of them ran nodes
@@ -104,7 +105,7 @@ TROTH_JSON(JobRecord, format, timeline, submission, life, sequence, submitted_at
            result_figures, start_seconds, figures, history, narrowings, lingers_from, groups, ungrouped, held,
            segments, protocol, exit_sites, out_writers, accepted_by_copy, watched_since, undone_tasks,
            earlier_groups, groups_saved, setback, lessons, emitters_libraries, is_unattended, young,
-           young_cuts)
+           young_cuts, may_have_lost_past)
 
 inline bool has_ended(const std::string& state) {
   return state != "queued" && state != "running" && state != "held";

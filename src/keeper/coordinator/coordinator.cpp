@@ -66,6 +66,8 @@ void add_listed_files(SetAside& entry, Job& job) {
 // Once the catalog has gone back, a job keeps only its inputs and letters.
 void carry_into(const Timeline& timeline, JobRecord& job) {
   const Moment written{std::exchange(job.timeline, timeline.id)};
+  if (has_ended(job.state) ? !timeline.has(written) : written.timeline != timeline.id)
+    job.may_have_lost_past = true;
   if (timeline.has(written) || has_ended(job.state) || job.attempts == 0 || is_too_old(job)) return;
   log_line(fmt::format("job {} starts from its root, since the catalog has gone back", job.submission.id));
   History(job.history).end("the catalog has gone back", unix_seconds());
@@ -523,6 +525,7 @@ void Coordinator::forget(const Json& request, const Reply& reply) {
     if (!roster_.has_had(name)) answer["unknown"].push_back(name);
     roster_.forget(name);
   }
+  roster_.save_at_once();  // new files may now do with fewer copies
   ledger_.confirm([reply, answer] { reply(answer); });
 }
 

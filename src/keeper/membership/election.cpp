@@ -286,6 +286,7 @@ bool Election::read_leader() {
     overthrow_ = false;
   }
   leader_ = leader;
+  led_term_ = 0;
   // A site's etcd goes on answering a keeper that the cluster has locked out.
   machine_.locked_out = machine_.uses_site_etcd() && leader.generation > machine_.generation;
   leader_version_ = lookup.record.version;
@@ -327,7 +328,7 @@ Election::Answer Election::attach(std::string address, Timeout timeout, const st
   Json request{{"name", machine_.self.name},
                {"address", machine_.self.address},
                {"boot", machine_.self.boot},
-               {"term", leader_.term},
+               {"term", std::max(leader_.term, led_term_)},
                {"version", machine_.loop.ask([&] { return tree_.version(); })},
                {"insists", failures_ > 2},
                {"waits", !guide_.empty()},
@@ -547,6 +548,7 @@ void Election::stand() {
   // The catalog may have begun another timeline since the claim.
   if (std::ranges::count(listing.records, record.value, &catalog::Record::value) == 0) return;
   log_line(fmt::format("coordinating, in term {}", term));
+  led_term_ = term;
   catalog_.vouch_for(listing.records, [this, term] { return canvass(term); });
   const std::shared_ptr<void> ending(nullptr, [this](void*) { catalog_.vouch_for({}, nullptr); });
   try {

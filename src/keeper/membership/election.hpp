@@ -88,6 +88,7 @@ class Election {
   unsigned failures_ = 0;                   // in this term
   bool overthrow_ = false;
   std::uint64_t doubtful_term_ = 0;  // whose claim by this keeper may have been written
+  std::uint64_t led_term_ = 0;       // since `leader_` was read. The board of any earlier one is out of date.
   Instant abstain_until_;
   std::optional<Instant> cut_off_since_;
   Duration cut_off_patience_ = std::chrono::seconds(30);

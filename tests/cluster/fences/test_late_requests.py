@@ -5,7 +5,7 @@ import socket
 import ssl
 from typing import Any
 
-from harness import eventually
+from harness import PROTOCOL, eventually
 from lives.test_lives import CallerCase, frame
 from test_bad_input import read_frame
 
@@ -73,6 +73,18 @@ class LateRequestTest(CallerCase):
         self.wait("nightly")
         self.deliver(late)
         self.wait("nightly")
+
+    def test_release(self) -> None:
+        """Its term is above the present one, as after a restore."""
+        self.up()
+        job = self.submit_held()
+        kept = list(self.folder("m0").glob(f"kept/*/{job}.*"))
+        boot = self.call(self.coordinator(), {"type": "ping", "format": PROTOCOL})["boot"]
+        answer = self.call(self.coordinator(), {
+            "type": "release", "format": PROTOCOL, "boot": boot, "timeline": "lost", "term": 99,
+            "stamp": {"term": 99, "serial": 1}, "wanted": [], "spent": [file.name for file in kept], "settled": {}})
+        self.assertEqual([file.exists() for file in kept], [True, True])
+        self.assertIn("another timeline", answer["refused"])
 
     def join_guest(self, folder: str) -> None:
         self.succeed("keeper", "--dir", self.scratch / folder, "--name", "guest", "--join", self.coordinator(),

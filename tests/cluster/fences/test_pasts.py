@@ -93,6 +93,25 @@ class PastTest(EnvoyCase):
         self.troth("down")
         self.assertEqual(self.troth("result", error.split()[-1]), "monday\n")
 
+    def test_a_copy_that_has_kept_its_mark_outlasts_the_other_past(self) -> None:
+        self.up()
+        self.begin_held(job := self.envoy("reply"))
+        self.tell(job, "load", "monday")
+        copy = pathlib.Path(self.wait(job)["result_copies"][0]["path"])
+        self.go_back()
+        self.troth("down")
+        program = next(file for file in copy.parent.iterdir() if file.read_bytes().startswith(b"\x7fELF"))
+        self.bring_back_kept_files()
+        (self.folder("m0") / "provisional-results").mkdir(exist_ok=True)
+        (self.folder("m0") / "provisional-results" / copy.name).touch()
+        self.troth("up")
+        self.troth("resume", job)
+        self.tell(job, "load", "tuesday")
+        self.assertEqual(self.wait(job)["result"], "tuesday")
+        eventually("its files are released", lambda: not program.exists())
+        self.troth("down")
+        self.assertTrue(copy.exists())
+
     def read_mondays_result(self, machines: int) -> None:
         """Job `b` reads a file of job `a`. Neither has run in the backup, and their programs differ."""
         self.up(machines)

@@ -235,7 +235,7 @@ void Job::guard_inputs() {
     delivery_.reset();
     result_.reset();
   }
-  const std::string& lost = inputs_->lost_hash();
+  const std::string lost = inputs_->lost_hash();
   const std::string error = lost.empty() ? loss_of_source() : describe_blob(record_.submission, lost);
   if (!error.empty() && (lost.empty() || !seeks_result())) end("failed", error);
 }

@@ -46,6 +46,11 @@ class Job {
     return mailbox_ ? mailbox_->count(emitted) : 0;
   }
   [[nodiscard]] bool takes_mail() const { return !has_ended(record_.state) && !found_; }
+  // A machine that is away may have files of which the catalog names only earlier holders.
+  [[nodiscard]] bool awaits_unnamed_holder() const {
+    return record_.may_have_lost_past && !has_ended(record_.state) &&
+           placement_.misses_sound_machine(leadership_.roster.fleet(), now());
+  }
   // Records that a file is about to be emitted with those libraries open. Returns the job's error, or "".
   [[nodiscard]] std::string note_emitters(const launch::LibraryCopies& libraries);
   // Whether nodes of that build and arithmetic are the ones whose work counts.

@@ -64,8 +64,10 @@ class BlobReplicator {
   // The last try found not even one copy.
   [[nodiscard]] bool out_of_reach() const { return out_of_reach_since_.has_value(); }
   [[nodiscard]] Duration out_of_reach_for() const { return now() - out_of_reach_since_.value_or(now()); }
-  // The blob that every machine which should have it has lost, if there is one.
-  [[nodiscard]] const std::string& lost_hash() const { return lost_hash_; }
+  // The blob that every machine which should have it has lost, if there is one and no machine has come since.
+  [[nodiscard]] std::string lost_hash() const {
+    return judged_version_ == leadership_.roster.version() ? lost_hash_ : "";
+  }
   // The hashes of the blobs that the last try could get from no machine.
   [[nodiscard]] const std::set<std::string>& missing() const { return missing_; }
   [[nodiscard]] const Names& hints() const { return charge_.hints; }

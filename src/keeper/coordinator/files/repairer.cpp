@@ -518,8 +518,10 @@ std::vector<Repairer::Release> Repairer::due_releases() {
   for (const auto& [id, job] : jobs_) {
     const JobRecord& record = job->record();
     listed.add(record.life);
-    // A catalog that has gone back may have a job and yet never have heard of its result.
-    if (record.state == "done" || record.state == "cancelled") ended.add(record.life);
+    // A catalog that has gone back may have a job and yet never have heard of its result. Then even a copy
+    // that is marked as provisional may be one of the two of a confirmed file.
+    if ((record.state == "done" || record.state == "cancelled") && !record.may_have_lost_past)
+      ended.add(record.life);
   }
   for (const Json lives{{"listed", listed},
                         {"settled", deleted_.lives},

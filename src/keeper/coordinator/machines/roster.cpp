@@ -466,7 +466,11 @@ bool Roster::has_had(const std::string& name) const {
 // One write at a time, so that a thousand machines that join together cost a few.
 void Roster::save() {
   unsaved_ = saving_;
-  if (std::exchange(saving_, true)) return;
+  if (!saving_) save_at_once();
+}
+
+void Roster::save_at_once() {
+  saving_ = true;
   Json addresses = Json::object();
   Json budgets = Json::object();
   for (const auto& [name, entry] : entries_) {

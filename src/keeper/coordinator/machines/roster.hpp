@@ -86,6 +86,8 @@ class Roster {
   void note_free(const std::string& boot) { free_boots_.insert(boot); }
   // Requires: the machine is not up.
   void forget(const std::string& name);
+  // Writes the list now, so that the catalog has it before any later write.
+  void save_at_once();
   // The same without the operator's word, so the machine may yet return, and is listed in dropped().
   void drop(const std::string& name);
   // Whether it is a member, or among those that were last forgotten.

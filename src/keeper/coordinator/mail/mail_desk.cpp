@@ -47,6 +47,7 @@ auto listing(const Json& request, LastingLetters& lasting) {
     Mailbox& mailbox = job.mailbox();
     std::vector<Letter> letters =
         is_named ? mailbox.named(is_emitted, name) : mailbox.after(is_emitted, seen);
+    for (Letter& letter : letters) letter.may_be_lost = letter.may_be_lost && !job.awaits_unnamed_holder();
     // A job that has ended gives the user all that it has.
     const std::size_t ready =
         job.ended() ? letters.size() : lasting.count_ready(job.record(), is_emitted, letters);
