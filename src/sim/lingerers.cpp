@@ -101,7 +101,7 @@ void Lingerers::tell(Timeline& timeline, Machines machines, const Members& membe
         if (task.ends_at > time) {
           news.awaited.push_back(other);
           // The keepers would try again without lingerers, if the job did not fit beside them.
-          if (settings_.memory_bytes >= Settings().memory_bytes) news.memory_bytes = task.memory_bytes;
+          if (settings_.has_room()) news.memory_bytes = task.memory_bytes;
         } else if (task.value) {
           news.values.emplace_back(other, launch::lingered_file(other));
         }
