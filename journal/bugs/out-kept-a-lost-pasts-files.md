@@ -70,3 +70,7 @@ Inputs are now named like other files. That adds a needless refusal where marks 
 
 The folder is asked only when files are written. If a job ends in one past, writes again in a second, and a backup of the first is then restored, `wait` repeats the first verdict over the second's files.
 That was reproduced and is not mended. Refusing to write beside another result's files would fail a job that lost its result half way, and a client that looks for itself may not see the folder or its marks.
+
+Also left: a job is done, an earlier backup lets it end differently, and then a later backup is restored, in which it is done the first way. `wait` exits with 0, as it did that day, and said that the files *are* in the folder.
+The second run's `wait` had named the mix and exited with 1. It is the same as another job's writing there after this one has ended, so `wait` now says only that the job wrote them.
+To ask the folder at each `wait` would make an ended job's verdict change, and fail whenever no machine can read the folder. It is a known issue, with a test.

@@ -209,7 +209,7 @@ int print_outcome(const Json& job, bool as_json) {
              text_of(copy, "path"));
     }
     if (job.contains("out") && text_of(job["out"], "error").empty())
-      remark("its files are in {}, as {} sees it\n", text_of(job["out"], "folder"),
+      remark("it wrote its files to {}, as {} sees it\n", text_of(job["out"], "folder"),
              text_of(job["out"], "machine"));
     if (job.value("copies_share_file_system", false))
       remark("these copies are on one file system, and would be lost together\n");
