@@ -36,7 +36,7 @@ Machines were idle from 108 s on, and half of them from 121. We expected 5% from
 On four stand-ins the fifth of five systems then took 17 s, where the others took 22 to 26. On real machines the job took 3% longer, which is within the noise.
 [The patch](../../experiments/widen-last-groups.patch) is shelved, and **the last round still idles half of the machines.**
 
-The moves to a quicker machine are deleted. [Their own figures](slow-groups.md) showed a gain only where speeds differ by three times, and a loss where they change.
+[The moves to a quicker machine](../../experiments/move-to-quicker.patch) are deleted. [Their own figures](slow-groups.md) showed a gain only where speeds differ by three times, and a loss where they change.
 
 ## Batches
 
