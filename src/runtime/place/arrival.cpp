@@ -4,6 +4,7 @@
 #include "runtime/place/route.hpp"
 #include "runtime/promise/attach.hpp"
 #include "runtime/promise/carried.hpp"
+#include "runtime/promise/shipping.hpp"
 
 namespace troth::runtime {
 
@@ -15,7 +16,7 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   const auto spec = in.get<TaskSpec>();
   if (spec.kind >= task_kinds().size() || spec.depth >= KindRecord::depths)
     throw Malformed("a task is of a kind that this program does not have");
-  const auto theft = in.get<std::uint8_t>();
+  const auto theft = in.get<Theft>();
   domain.peer_loads.note_sender(from, in.get<Standing>());
   if (spec.shows_priorities()) domain.peer_loads.note_priority();
   Directory directory(flow);
@@ -25,10 +26,12 @@ ArrivedTask read_task(Dataflow& flow, ByteReader& in, Peer from) {
   read_carried(flow, in, *task.arguments, shares);
   task.result = &result;
   if (from != domain.index) {
-    flow.profile().note_move(task, theft != 0 ? launch::TraceRecord::stolen : launch::TraceRecord::sent);
-    for (std::uint32_t input = 0; input < task.input_count && theft >> (input + 1) != 0; ++input) {
+    const bool is_stolen = (theft.bits & Theft::stolen) != 0;
+    flow.profile().note_move(task, is_stolen ? launch::TraceRecord::stolen : launch::TraceRecord::sent);
+    for (std::uint32_t input = 0; input < std::min(task.input_count, most_lent_inputs); ++input) {
+      if ((theft.bits & Theft::lent(input)) == 0) continue;
       Cell& cell = *task.waiters()[input].cell;
-      if ((theft & 2 << input) != 0 && cell.away) attach_proxy(flow, cell, spec.priority, from);
+      if (cell.away) attach_proxy(flow, cell, spec.priority, from);
     }
   }
   route(flow, task);

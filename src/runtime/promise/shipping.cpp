@@ -17,11 +17,10 @@ bool is_likely_gathered(Task& task) {
          std::ranges::all_of(task.waiters(), [](const Waiter& input) { return input.cell->is_set(); });
 }
 
-// 1, and then a bit for each of the first inputs that is lent.
-std::uint8_t theft_of(const Domain& domain, Task& task) {
-  std::uint8_t theft = 1;
+Theft theft_of(const Domain& domain, Task& task) {
+  Theft theft{Theft::stolen};
   for (std::uint32_t input = 0; input < std::min(task.input_count, most_lent_inputs); ++input)
-    theft |= Relays::is_lent(domain, *task.waiters()[input].cell) ? 2 << input : 0;
+    theft.bits |= Relays::is_lent(domain, *task.waiters()[input].cell) ? Theft::lent(input) : 0;
   return theft;
 }
 
@@ -34,7 +33,7 @@ void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epo
   head.put(seed);
   head.put(epoch);
   head.put(task.spec);
-  head.put(is_stolen ? theft_of(domain, task) : std::uint8_t{0});
+  head.put(is_stolen ? theft_of(domain, task) : Theft{});
   head.put(domain.peer_loads.standing(domain.index));
   Directory directory(flow);
   Shares shares(seed);

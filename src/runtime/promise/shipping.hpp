@@ -7,6 +7,13 @@ namespace troth::runtime {
 
 inline constexpr std::uint32_t most_lent_inputs = 7;
 
+// Whether a task was stolen, and which of its first inputs its victim lends to the thief.
+struct Theft {
+  static constexpr std::uint8_t stolen = 1;
+  static constexpr std::uint8_t lent(std::uint32_t input) { return 2 << input; }
+  std::uint8_t bits = 0;
+};
+
 // A task counts as sent from when it is written until it lands. Unless it `is_sure` to go, it may be taken
 // back.
 void write_task(Dataflow& flow, ByteWriter& head, Task& task, Peer to, Epoch epoch, bool is_sure = false,
