@@ -12,7 +12,6 @@
 #include <functional>
 #include <optional>
 #include <set>
-#include <vector>
 
 #include "base/whole_file.hpp"
 #include "catalog/protobuf.hpp"

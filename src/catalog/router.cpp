@@ -1,7 +1,5 @@
 #include "catalog/router.hpp"
 
-#include <fmt/format.h>
-
 #include "catalog/fork.hpp"
 
 namespace troth::catalog {

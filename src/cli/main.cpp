@@ -1,5 +1,4 @@
 // The troth command.
-#include <fmt/format.h>
 
 #include <csignal>
 

@@ -394,11 +394,6 @@ void CheckpointStore::remove(const std::string& job) {
   discard(error ? root_ / job : doomed);
 }
 
-void CheckpointStore::send(Connection& receiver, const std::string& job, const std::string& token,
-                           const std::vector<SavedPart>& parts) const {
-  send_offered(receiver, job, offer(receiver, job, token, parts));
-}
-
 FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, const std::string& token,
                                  const std::vector<SavedPart>& parts) {
   return lacking_in(receiver.call("copy", {{"job", job}, {"attempt", token}, {"parts", parts}}), parts);

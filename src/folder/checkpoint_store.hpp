@@ -120,10 +120,8 @@ class CheckpointStore {
   void reread(const std::string& job, const Checkpoint& checkpoint, Rereading reading = Rereading::all);
   void remove(const std::string& job);
 
-  // Gives the other machine the parts, sending only the files that it lacks.
-  void send(Connection& receiver, const std::string& job, const std::string& token,
-            const std::vector<SavedPart>& parts) const;
-  // Its two steps. The first returns the files that are lacking, and the connection may be dropped after it.
+  // The two steps that give the other machine the parts. The first returns the files that it lacks, and the
+  // connection may be dropped after it.
   [[nodiscard]] static FileSizes offer(Connection& receiver, const std::string& job, const std::string& token,
                                        const std::vector<SavedPart>& parts);
   void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/require.hpp"
-#include "rma/source.hpp"
 #include "rma/words.hpp"
 #include "troth/detail/prefetch.hpp"
 

@@ -9,7 +9,6 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 #include <stdexcept>
-#include <vector>
 
 #include "base/whole_file.hpp"
 #include "security/ancestry.hpp"

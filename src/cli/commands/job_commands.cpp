@@ -8,7 +8,6 @@
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
 #include "cli/launch/next_start.hpp"
-#include "cli/launch/standard_input.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "cli/stored_files.hpp"

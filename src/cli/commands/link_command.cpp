@@ -3,8 +3,6 @@
 
 #include "cli/commands/job_commands.hpp"
 #include "cli/emitted_files.hpp"
-#include "cli/output.hpp"
-#include "cli/receipts.hpp"
 #include "control/carry.hpp"
 #include "control/process.hpp"
 #include "control/unfinished_files.hpp"

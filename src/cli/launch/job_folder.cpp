@@ -6,7 +6,6 @@
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
 #include "cli/launch/next_start.hpp"
-#include "cli/output.hpp"
 #include "cli/paths.hpp"
 #include "cli/submission.hpp"
 

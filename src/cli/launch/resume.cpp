@@ -9,7 +9,6 @@
 #include "cli/launch/job_fingerprint.hpp"
 #include "cli/launch/local_cluster.hpp"
 #include "cli/launch/slurm_allocation.hpp"
-#include "cli/output.hpp"
 #include "folder/checkpoint_store.hpp"
 #include "folder/envelope.hpp"
 #include "launch/resuming.hpp"

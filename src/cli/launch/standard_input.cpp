@@ -1,7 +1,6 @@
 #include "cli/launch/standard_input.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>

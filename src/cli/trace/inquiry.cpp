@@ -1,7 +1,5 @@
 #include "cli/trace/inquiry.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "control/diagnosis.hpp"

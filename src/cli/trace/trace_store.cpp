@@ -1,6 +1,5 @@
 #include "cli/trace/trace_store.hpp"
 
-#include <fmt/format.h>
 #include <sys/mman.h>
 
 #include <algorithm>

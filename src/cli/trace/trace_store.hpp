@@ -61,7 +61,6 @@ class TraceStore {
   void seal(double origin_seconds);
 
   [[nodiscard]] const std::map<std::uint32_t, Source>& sources() const { return sources_; }
-  [[nodiscard]] std::size_t size() const { return records_.size(); }
   template <class Visit>
   void for_each(const Visit& visit) const {
     for (const Run& run : runs_) {

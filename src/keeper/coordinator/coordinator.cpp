@@ -9,7 +9,6 @@
 #include "control/mentions.hpp"
 #include "control/variables_file.hpp"
 #include "folder/job_inputs.hpp"
-#include "folder/leftovers.hpp"
 #include "keeper/coordinator/files/stored_deletions.hpp"
 #include "keeper/coordinator/job_page.hpp"
 #include "keeper/coordinator/machines/stalled_account.hpp"

@@ -1,7 +1,6 @@
 #include "keeper/groups/group_plan.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 namespace troth::keeper {
 

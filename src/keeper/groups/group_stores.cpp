@@ -1,7 +1,5 @@
 #include "keeper/groups/group_stores.hpp"
 
-#include <fmt/format.h>
-
 #include "folder/checked_note.hpp"
 
 namespace troth::keeper {

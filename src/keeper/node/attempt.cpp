@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstring>
 
 #include "base/linux.hpp"
 #include "base/text.hpp"
@@ -17,7 +16,6 @@
 #include "folder/leftovers.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/machine/starvation.hpp"
-#include "keeper/rules/packed_layout.hpp"
 #include "launch/backtrace.hpp"
 
 namespace troth::keeper {

@@ -1,6 +1,5 @@
 #include "keeper/requests/attempt_requests.hpp"
 
-#include "control/checks.hpp"
 #include "folder/lives.hpp"
 #include "folder/log_folder.hpp"
 #include "keeper/groups/bundle_folder.hpp"

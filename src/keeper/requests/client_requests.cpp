@@ -6,7 +6,6 @@
 
 #include "control/checks.hpp"
 #include "dashboard/site.hpp"
-#include "folder/own_folder.hpp"
 #include "folder/succession.hpp"
 #include "keeper/membership/election.hpp"
 

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "control/checks.hpp"
 #include "folder/result_file.hpp"
 #include "keeper/machine/out_folder.hpp"
 #include "keeper/node/input_origins.hpp"

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "control/checks.hpp"
 #include "folder/farewells.hpp"
 #include "folder/own_folder.hpp"
 #include "folder/shared_disk.hpp"

@@ -68,9 +68,8 @@ class SilenceRecord {
   // For how many of so many machines that holds at a time.
   [[nodiscard]] std::size_t most_at_once(std::size_t machines) const;
 
-  // The record's present, by which the others tell their time. They have the oldest first.
+  // The record's present, by which the losses tell their time. They have the oldest first.
   [[nodiscard]] Duration watched() const { return watched_; }
-  [[nodiscard]] const std::deque<Pause>& pauses() const { return pauses_; }
   [[nodiscard]] const std::deque<Loss>& losses() const { return losses_; }
   // As `troth status --json` shows it.
   [[nodiscard]] Json summary() const;

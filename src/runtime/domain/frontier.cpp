@@ -37,12 +37,9 @@ void Frontier::advance(std::int64_t priority, const Clock& clock) {
   lap_began_.store(now);
 }
 
-bool Frontier::is_live_at(Instant now) const {
-  return round_trip_.load() != Duration{} && now - advanced_at_.load() < longest_standstill;
-}
-
 Duration Frontier::patience_at(std::int64_t wanted, Instant now) const {
-  if (!is_live_at(now)) return {};
+  // It must be on the move, beside a slow network.
+  if (round_trip_.load() == Duration{} || now - advanced_at_.load() >= longest_standstill) return {};
   const auto round_trip = static_cast<double>(round_trip_.load().count());
   const auto stood = static_cast<double>((now - advanced_at_.load()).count());
   const double slack = units_between(priority(), wanted) * nanoseconds_a_unit_.load() - stood;

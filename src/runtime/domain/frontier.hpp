@@ -24,14 +24,11 @@ class Frontier {
   // With 0, nothing waits.
   void set_round_trip(Duration least) { round_trip_.store(least, std::memory_order_relaxed); }
 
-  // Whether it is on the move, beside a slow network.
-  [[nodiscard]] bool is_live(const Clock& clock) const { return priority() != 0 && is_live_at(clock.now()); }
   [[nodiscard]] Duration patience_for(std::int64_t wanted, const Clock& clock) const {
     return priority() != 0 ? patience_at(wanted, clock.now()) : Duration{};
   }
 
  private:
-  [[nodiscard]] bool is_live_at(Instant now) const;
   [[nodiscard]] Duration patience_at(std::int64_t wanted, Instant now) const;
 
   std::atomic<std::int64_t> priority_{0};

@@ -16,7 +16,6 @@ class Spread {
  public:
   static constexpr std::uint8_t wide = 7;
 
-  [[nodiscard]] std::uint8_t steps() const { return steps_; }
   [[nodiscard]] bool has_passed() const { return count_ != 0; }
   void arrive(std::uint8_t steps) { steps_ = steps; }
   // Returns the steps of the handle that goes to `domain`.

@@ -146,7 +146,6 @@ class Scheduler {
   // A running worker waits inside its task.
   void block(std::uint32_t thread);
   void wake_all() { wake_among(0, workers_, workers_); }
-  void wake_one() { wake_among(0, workers_, 1); }
   // While it is paused, a worker that has ended its task sleeps, whatever is ready.
   void pause(bool paused) {
     if (paused_.exchange(paused) && !paused) wake_all();

@@ -2,7 +2,6 @@
 
 #include "base/plant.hpp"
 #include "base/text.hpp"
-#include "runtime/domain/names.hpp"
 
 namespace troth::runtime {
 namespace {

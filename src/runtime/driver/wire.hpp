@@ -34,7 +34,6 @@ struct Frame {
   Site site{};
   detail::ParcelShape shape{};
 
-  [[nodiscard]] bool is_logged() const { return type <= Type::close; }
   [[nodiscard]] bool has_parcel() const { return type == Type::call || type >= Type::value; }
 };
 

@@ -5,7 +5,6 @@
 #include <sstream>
 
 #include "runtime/domain/profile.hpp"
-#include "runtime/promise/directory.hpp"
 
 namespace troth::runtime {
 namespace {

@@ -6,7 +6,6 @@
 #include "runtime/place/offers.hpp"
 #include "runtime/promise/look_ahead.hpp"
 #include "runtime/promise/publisher.hpp"
-#include "runtime/promise/shipping.hpp"
 #include "runtime/task/fetch_ahead.hpp"
 
 namespace troth::runtime {

@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -14,7 +13,6 @@
 
 #include "base/linux.hpp"
 #include "base/standard_streams.hpp"
-#include "base/text.hpp"
 #include "launch/driver.hpp"
 #include "launch/file_names.hpp"
 #include "launch/library_copies.hpp"

@@ -2,7 +2,6 @@
 
 #include <bit>
 
-#include "rma/source.hpp"
 #include "runtime/promise/directory.hpp"
 #include "runtime/promise/publisher.hpp"
 #include "runtime/promise/releases.hpp"

@@ -1,5 +1,4 @@
 // A worker plays a coroutine's history back to it, to rebuild its frames.
-#include "runtime/task/frames.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {

@@ -133,8 +133,10 @@ TEST_F(Checkpoints, ALateCopyOfADeletedJobLeavesNoFile) {
   const SavedPart part = save(late, "deleted", 1);
   store.begin_attempt("job", "current", {});
 
-  EXPECT_ANY_THROW(
-      receive([&](Connection& receiver) { late.send(receiver, "job", "deleted", {part}); }).get());
+  const auto send = [&](Connection& receiver) {
+    late.send_offered(receiver, "job", CheckpointStore::offer(receiver, "job", "deleted", {part}));
+  };
+  EXPECT_ANY_THROW(receive(send).get());
   EXPECT_EQ(refusal, "the attempt is over");
   EXPECT_TRUE(list_folder(store.files_of("job")).empty());
 }

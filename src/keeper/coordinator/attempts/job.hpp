@@ -152,7 +152,6 @@ class Job {
   bool handle_trouble();
   void handle(std::vector<Finding> findings, const std::string& lost = "");
   void begin_attempt(Placement::Choice choice);
-  [[nodiscard]] Names candidates() const { return placement_.candidates(leadership_.roster.fleet()); }
   [[nodiscard]] bool may_begin(const Fleet& fleet);
   [[nodiscard]] std::size_t least_worth_growing_to() const;
   void bid_for_growth(Bid& bid, const Fleet& fleet, const SharedNames& usual) const;
