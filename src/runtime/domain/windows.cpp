@@ -62,6 +62,8 @@ WindowId WindowId::at_relay(const Address& address, DomainIndex relay) {
   return {relays, static_cast<std::uint32_t>(child_name(hash_of(address), relay) % Windows::relay_windows)};
 }
 
+std::uint64_t WindowId::key_of(const Address& address) { return hash_of(address) | 1; }
+
 std::size_t Windows::words_for(std::uint32_t domains, std::size_t cells) {
   return domains == 1 ? 0
                       : (first_leased_slot + std::size_t{domains} * lease_size(domains) + cells) * home_words;

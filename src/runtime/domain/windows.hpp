@@ -61,6 +61,7 @@ struct WindowId {
 
   static WindowId at_home(Locator locator) { return {homes, locator.slot}; }
   static WindowId at_relay(const Address& address, DomainIndex relay);
+  static std::uint64_t key_of(const Address& address);  // for Field::key, and so never 0
 
   rma::Word operator[](Field field) const { return {table, static_cast<std::uint8_t>(field), slot}; }
 

@@ -70,8 +70,9 @@ void Relays::lend(Dataflow& context, Cell& cell, Instant until) {
   if (value == nullptr) return;
   const WindowId id = WindowId::at_relay(cell.address, domain_.index);
   const Window window = domain_.windows[id];
-  if (std::uint64_t none = 0; (window[Field::users].fetch_add(1) & closing_bit) == 0 &&
-                              window[Field::key].compare_exchange_strong(none, hash_of(cell.address) | 1)) {
+  if (std::uint64_t none = 0;
+      (window[Field::users].fetch_add(1) & closing_bit) == 0 &&
+      window[Field::key].compare_exchange_strong(none, WindowId::key_of(cell.address))) {
     ThreadContext::retain(cell);
     window.point(Field::proxy, &cell);
     Publisher(context).on_set(cell, *value);
