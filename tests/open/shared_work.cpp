@@ -1,5 +1,4 @@
-// Usage: shared_work FOLDER crowd|echo|keys COUNT
-//   crowd Two groups last while FOLDER/wait does. Then a long task and COUNT chains run until FOLDER/release.
+// Usage: shared_work FOLDER echo|keys COUNT
 //   echo  COUNT groups each return the one buffer of 8 MiB that all are given.
 //   keys  A table is asked for COUNT keys, over and over. The task of each adds a line to FOLDER/trail.
 #include <unistd.h>
@@ -36,32 +35,9 @@ future<long> ask(const troth::memo& table, long count, const std::vector<long>& 
   return spawn<ask>(table, count, values);
 }
 
-future<long> chain(const std::string& file, bool until_there) {
-  usleep(10'000);
-  return exists(folder / file) == until_there ? troth::ready(0L) : spawn<chain>(file, until_there);
-}
-
-long long_task() {
-  std::ofstream(folder / "trail", std::ios::app) << "long " << getpid() << '\n';
-  while (!exists(folder / "release")) usleep(10'000);
-  return 0;
-}
-
-future<long> crowd(long count, const std::vector<long>& /*earlier*/) {
-  for (long index = 0; index < count; ++index)
-    (void)spawn<chain>({.priority = 1}, std::string("release"), true);
-  return spawn<long_task>({.priority = 0});
-}
-
 future<long> root(const std::vector<std::string>& arguments) {
   const long count = std::stol(arguments.at(2));
   if (arguments.at(1) == "keys") return ask(troth::memo(), count, {});
-  if (arguments.at(1) == "crowd") {
-    const auto group = [](long index) {
-      return spawn<chain>({.team = troth::part(index, 2), .group = true}, std::string("wait"), false);
-    };
-    return spawn<crowd>(count, std::vector{group(0), group(1)});
-  }
   const future<Bytes> shared = spawn<make>();
   std::vector<future<Bytes>> echoes;
   for (long index = 0; index < count; ++index)

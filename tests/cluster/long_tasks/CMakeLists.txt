@@ -11,3 +11,8 @@ add_executable(stayers stayers.cpp)
 target_link_libraries(stayers PRIVATE troth::troth)
 set_target_properties(stayers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 troth_cluster_test(lingering -m unittest -v test_lingering)
+
+add_executable(crowded_trunk crowded_trunk.cpp)
+target_link_libraries(crowded_trunk PRIVATE troth::troth)
+set_target_properties(crowded_trunk PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+troth_cluster_test(lingering_in_a_trunk -m unittest -v test_crowded_trunk)
