@@ -92,3 +92,9 @@ Meanwhile it keeps its worker and its share of the budget, and `troth status` sa
 
 A parked task keeps its mutexes and sockets until the lingerers have ended. So these then get 5 minutes, and four times as long after each time that was too little.
 Split a task that cannot linger, if it is longer than the time between failures.
+
+## A trunk's long task
+
+Its open test was deleted when it began to pass, and is now `lingering_in_a_trunk`. As it stood it failed three times in six on a busy host, and the fault was the test's.
+It ended the task as soon as `status` gave the trunk two machines, which is before the old node is asked to linger. A task that ends then is lost, like any that has ended since the last cut.
+Waiting for the last entry of `history` to run still failed 4 times in 232, since the new attempt is listed only once it is saved. It now waits for that entry by its index, and passed 80 of 80 under load. At 6777516b it fails three times in three.
