@@ -22,7 +22,7 @@ from typing import Any
 Record = dict[str, Any]
 
 STEP = 0.25  # seconds
-TRACE_RECORD = struct.Struct("<QQQqqqIHH")  # src/launch/trace.hpp
+TRACE_RECORD = struct.Struct("<QQQqqqIHH8x")  # src/launch/trace.hpp
 CLOCK_KIND = 0xFFFF
 TICK = os.sysconf("SC_CLK_TCK")
 # A task's priority is its block's row + column, and then comes the backward solve; see apps/hmatrix/hints.hpp.
