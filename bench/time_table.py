@@ -98,8 +98,9 @@ def phase_row(number: int, machines: dict[str, Record], begin: float, zero: floa
              spent["all"] - sum(spent[key] for key in ("node", "keeper", "idle", "disk_wait")),
              spent["disk_wait"], spent["idle"]]
     work = {name: machine["phases"][number]["seconds"] for name, machine in machines.items()}
+    shares = [(part, spent["all"]) for part in parts] + [(spent["disk_busy"], spent["at"])]
     cells = [PHASES[number], *(f"{at - zero:.1f}" for at in (half, most, last)),
-             *(f"{part / spent['all']:.0%}" for part in parts), f"{spent['disk_busy'] / spent['at']:.0%}",
+             *(f"{part / whole:.0%}" if whole else "-" for part, whole in shares),  # a phase may be briefer than STEP
              f"{latest}, {work[latest] / statistics.mean(work.values()):.1f}",
              f"{max(work.values()) / statistics.mean(work.values()):.1f}"]
     return "| " + " | ".join(cells) + " |", most
