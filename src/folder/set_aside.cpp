@@ -21,7 +21,7 @@ void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life
   std::map<std::string, KeptFile> by_hash;
   for (const StrayCopy* const copy : of_life) {
     const Stray& stray = copy->stray;
-    const bool is_of_life = stray.token.empty() || (entry.state == "unfinished" && !stray.is_provisional);
+    const bool is_of_life = stray.token.empty() || (entry.result_blob.hash.empty() && !stray.is_provisional);
     if (!is_of_life && stray.token != entry.token) continue;
     KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
     if (stray.is_sound) annex.blobs = {stray.blob};
@@ -96,7 +96,7 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
     const auto& [machine, stray, life_is_listed] = copy;
     if (stray.is_annex) annexes[stray.life].push_back(&copy);
     if (stray.is_result) results[stray.blob.hash].push_back(&copy);
-    if (stray.is_annex && life_is_listed && !stray.token.empty()) continue;
+    if (stray.is_annex && life_is_listed && !stray.token.empty() && stray.is_provisional) continue;
     const Blob result = stray.is_result ? stray.blob : Blob();
     SetAside& entry = lives[{stray.job, stray.life}][result.hash];
     if (entry.copies.empty()) {

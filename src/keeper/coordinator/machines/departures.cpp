@@ -287,9 +287,13 @@ void Departures::drop_dead() {
         (replaced_.contains(name) || entry.down_since < now() - longest_listed_dead))
       dead.push_back(name);
   }
+  const auto awaits_any = [](const auto& each) {
+    const Job& job = *each.second;
+    return job.misses_machines() || (job.awaits_unnamed_holder() && job.lacks_inputs());
+  };
   // With fewer than two machines, a result would no longer need two.
   if (dead.empty() || roster.up(true).size() < 2 || leadership_.is_ailing() ||
-      std::ranges::any_of(active_, [](const auto& each) { return each.second->misses_machines(); }))
+      std::ranges::any_of(active_, awaits_any))
     return;
   const Account account = account_for(Parting::drop, dead);
   for (const std::string& name : dead) {
