@@ -26,10 +26,6 @@ std::string describe_blob(const Submission& submission, const std::string& hash)
                      submission.command.front());
 }
 
-bool is_on(const std::string& machine, const KeptFile& file) {
-  return std::ranges::count(file.copies, machine, &Copy::machine) > 0;
-}
-
 constexpr Duration sighting_patience = 15s;
 constexpr Duration tally_period =
     30s;  // of what a job has spent, a crash of the whole cluster loses this much
@@ -217,11 +213,7 @@ void Job::hear(const Tally& tally) {
 }
 
 void Job::record_copies(const BlobReplicator& files) {
-  if (!files.secure() && files.copies() != record_.copies) return;
-  if (files.copies() == record_.copies && files.lacking() == record_.lacking) return;
-  record_.copies = files.copies();
-  record_.lacking = files.lacking();
-  save();
+  if (files.update(record_.copies, record_.lacking, true)) save();
 }
 
 void Job::guard_inputs() {
@@ -366,10 +358,15 @@ std::string Job::note_emitters(const launch::LibraryCopies& libraries) {
 }
 
 void Job::repair() {
-  if (mailbox_ && !deleting_) mailbox_->repair();
+  if (deleting_) return;
+  if (mailbox_) mailbox_->review();
+  std::vector<BlobReplicator*> recorded;
+  for (const FileRow& row : file_rows()) {
+    if (row.stage == FileRow::Stage::recorded) recorded.push_back(&row.replicator);
+  }
+  advance_some(recorded);
   if (is_dormant()) return guard_inputs();
-  if (!result_ || !ended() || deleting_) return;
-  result_->advance();
+  if (!result_ || !ended()) return;
   record_copies(result_->at(record_.result.hash));
   if (std::ranges::count_if(record_.segments, std::bind_front(&KeptFiles::update, result_.get())) > 0) save();
 }
@@ -484,19 +481,6 @@ void Job::end(const std::string& state, const std::string& error) {
 
 double Job::seconds() const { return std::chrono::duration<double>(now() - submitted_at_).count(); }
 
-std::vector<KeptFiles*> Job::kept_sets() const {
-  std::vector<KeptFiles*> sets;
-  if (result_) sets.push_back(result_.get());
-  if (mailbox_) sets.push_back(&mailbox_->files());
-  return sets;
-}
-
-std::vector<KeptFile> Job::kept_files() const {
-  std::vector<KeptFile> files = keeper::kept_files(saved_);
-  if (mailbox_) mailbox_->list_files(files);
-  return files;
-}
-
 bool Job::keeps(const std::string& hash) const {
   if (mailbox_ && mailbox_->keeps(hash)) return true;
   const auto has_it = [&](const std::vector<Blob>& blobs) {
@@ -507,17 +491,11 @@ bool Job::keeps(const std::string& hash) const {
 }
 
 bool Job::repairing() const {
-  return (inputs_ && inputs_->busy()) || std::ranges::any_of(kept_sets(), &KeptFiles::busy);
+  return std::ranges::any_of(file_rows(), [](const FileRow& row) { return row.replicator.busy(); });
 }
 
 void Job::list_kept(const std::string& machine, Names& names) const {
-  if (inputs_) inputs_->list_kept(machine, names);
-  for (const KeptFiles* const files : kept_sets()) files->list_kept(machine, names);
-  // The catalog must never name a copy that has been released.
-  for (const KeptFile& file : kept_files()) {
-    if (!is_on(machine, file)) continue;
-    for (const Blob& blob : file.blobs) names.push_back(kept_name(saved_.submission.id, blob));
-  }
+  for (const FileRow& row : file_rows()) row.replicator.list_kept(machine, row.holders, names);
 }
 
 Json Job::summary() const {
@@ -552,7 +530,7 @@ Json Job::summary() const {
     if (!saved_.segments.empty()) summary["result_segments"] = list_segments(saved_.segments);
     if (!result_->problem().empty()) summary["note"] = "the result lacks a copy: " + result_->problem();
   }
-  if (mailbox_) summary["mail_is_safe"] = mailbox_->files().secure();
+  if (mailbox_) summary["mail_is_safe"] = mailbox_->is_secure();
   if (ended()) return summary;
 
   summary["input_copies"] = saved_.copies;

@@ -118,8 +118,6 @@ class Job {
   [[nodiscard]] bool repairing() const;
   // Enters all that it needs of machines; in job_needs.cpp.
   void list_needs(Account& account);
-  // As the catalog has them.
-  [[nodiscard]] std::vector<KeptFile> kept_files() const;
   [[nodiscard]] bool keeps(const std::string& hash) const;
   // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }
@@ -135,7 +133,7 @@ class Job {
   void use_lessons(Lessons::Use use);
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
-  [[nodiscard]] std::vector<KeptFiles*> kept_sets() const;
+  [[nodiscard]] std::vector<FileRow> file_rows() const;  // in job_needs.cpp
   void guard_inputs();
   void keep_result(const Blob& result, const std::vector<Blob>& segments);
   void look_where_sighted(const Sighting& sighting);

@@ -23,16 +23,35 @@ std::uint64_t memory_of(const Fleet& fleet, std::size_t most, bool including_ret
 
 }  // namespace
 
+std::vector<FileRow> Job::file_rows() const {
+  using enum FileRow::Stage;
+  std::vector<FileRow> rows;
+  const FileRow::Stage of_inputs = accepted_ ? recorded : (writes_ > 0 ? being_recorded : tentative);
+  if (!ended()) rows.push_back({*inputs_, Need::Kind::inputs, of_inputs, machines_of(saved_.copies)});
+  const auto add_result = [&](const Blob& blob, const std::vector<Copy>& copies) {
+    const FileRow::Stage stage = ended() ? recorded : (record_.state == "done" ? being_recorded : tentative);
+    rows.push_back(
+        {result_->at(blob.hash), Need::Kind::result, stage, ended() ? machines_of(copies) : Names()});
+  };
+  if (const JobRecord& record = ended() ? saved_ : record_; result_) {
+    add_result(record.result, record.copies);
+    for (const KeptFile& segment : record.segments) add_result(segment.blobs.front(), segment.copies);
+  }
+  if (mailbox_) mailbox_->list_rows(rows);
+  return rows;
+}
+
 void Job::list_needs(Account& account) {
   using enum Need::Kind;
   const std::string& id = record_.submission.id;
-  if (mailbox_) mailbox_->list_needs(account);
-  // Until its job is to be recorded as done, a result can be made again.
-  if (result_ && (record_.state == "done" || account.parting() != Parting::forget))
-    result_->list_needs(account, result, ended() ? keeper::kept_files(saved_) : std::vector<KeptFile>());
+  // What nobody has been promised can be made or sent again, and so keeps no dead machine.
+  const bool counts_tentative = account.parting() != Parting::forget;
+  for (FileRow& row : file_rows()) {
+    if (counts_tentative || row.stage != FileRow::Stage::tentative)
+      row.replicator.list_need(account, {row.kind, id, std::move(row.holders)});
+  }
+  if (mailbox_ && counts_tentative) mailbox_->list_arriving(account);
   if (ended()) return;
-  if (accepted_ || writes_ > 0 || account.parting() != Parting::forget)
-    inputs_->list_need(account, {inputs, id, machines_of(saved_.copies)});
 
   const Roster& roster = leadership_.roster;
   account.enter({group, id, crew_.machines()});

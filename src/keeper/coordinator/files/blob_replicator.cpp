@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t max_candidates = 8;
+constexpr std::ptrdiff_t most_copied_at_once = 64;
 constexpr Timeout call_timeout = 3s;
 constexpr Duration copy_patience = 4s;
 
@@ -93,6 +94,15 @@ Names BlobReplicator::confirmed() const {
     if (is_confirmed(name)) names.push_back(name);
   }
   return names;
+}
+
+bool BlobReplicator::update(std::vector<Copy>& copies, Names& lacking, bool with_paths) const {
+  std::vector<Copy> own;
+  for (const Copy& copy : charge_.copies) own.push_back(with_paths ? copy : Copy{copy.machine});
+  if (own == copies ? lacking == charge_.lacking : !secure()) return false;
+  copies = std::move(own);
+  lacking = charge_.lacking;
+  return true;
 }
 
 void BlobReplicator::reread() {
@@ -487,12 +497,21 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   leadership_.wake();
 }
 
-void BlobReplicator::list_kept(const std::string& machine, Names& names) const {
-  // The last other machine may yet stay.
+void BlobReplicator::list_kept(const std::string& machine, const Names& recorded, Names& names) const {
+  // The last other machine may yet stay. And the catalog must never name a copy that has been released.
   if (!busy() && secure() && conditions_.size() > 1 && !conditions_.contains(machine) &&
-      !relieved_.contains(machine))
+      !relieved_.contains(machine) && std::ranges::count(recorded, machine) == 0)
     return;
   for (const Blob& blob : charge_.blobs) names.push_back(kept_name(charge_.job, blob));
+}
+
+void advance_some(const std::vector<BlobReplicator*>& replicators) {
+  std::ptrdiff_t busy = std::ranges::count_if(replicators, &BlobReplicator::busy);
+  for (BlobReplicator* const each : replicators) {
+    const bool was_busy = each->busy();
+    if (was_busy || busy < most_copied_at_once) each->advance();
+    if (!was_busy && each->busy()) ++busy;
+  }
 }
 
 }  // namespace troth::keeper

@@ -8,9 +8,6 @@
 
 namespace troth::keeper {
 
-inline constexpr std::ptrdiff_t most_copied_at_once =
-    64;  // replicators of one owner, since each takes a thread
-
 // Makes the request of all at once. Another thread then tells `then` whether all have answered.
 void tell_each(const Leadership& leadership, const Names& machines, const std::string& type,
                const Json& request, const std::function<void(bool)>& then);
@@ -72,12 +69,13 @@ class BlobReplicator {
   [[nodiscard]] const std::set<std::string>& missing() const { return missing_; }
   [[nodiscard]] const Names& hints() const { return charge_.hints; }
   [[nodiscard]] const std::vector<Copy>& copies() const { return charge_.copies; }
-  [[nodiscard]] const Names& lacking() const { return charge_.lacking; }
+  // Brings a record up to date, and returns whether it has changed. It gets new holders once they are secure.
+  bool update(std::vector<Copy>& copies, Names& lacking, bool with_paths) const;
   [[nodiscard]] const std::string& problem() const { return problem_; }
   // The job is not accepted and never will be, since all the machines share a file system. problem() says so.
   [[nodiscard]] bool refuses() const { return refuses_; }
-  // Adds the names of the kept files that `machine` must not release.
-  void list_kept(const std::string& machine, Names& names) const;
+  // Adds the names of the kept files that `machine` must not release. The catalog has the `recorded` holders.
+  void list_kept(const std::string& machine, const Names& recorded, Names& names) const;
 
  private:
   struct Candidate {
@@ -159,5 +157,8 @@ class BlobReplicator {
   Instant retry_at_;
   Instant read_at_;
 };
+
+// Has each advance, but only so many are busy at once, since each takes a thread.
+void advance_some(const std::vector<BlobReplicator*>& replicators);
 
 }  // namespace troth::keeper

@@ -13,23 +13,13 @@ BlobReplicator& KeptFiles::add(const KeptFile& file, Names hints, bool recorded)
 }
 
 bool KeptFiles::update(KeptFile& file) const {
-  const BlobReplicator& replicator = files_.at(file.blobs.front().hash);
-  const KeptFile before = file;
-  std::vector<Copy> copies;
-  for (const Copy& copy : replicator.copies()) copies.push_back({.machine = copy.machine});
-  if (!replicator.secure() && copies != file.copies) return false;
-  file.copies = std::move(copies);
-  file.lacking = replicator.lacking();
-  return file.copies != before.copies || file.lacking != before.lacking;
+  return files_.at(file.blobs.front().hash).update(file.copies, file.lacking, false);
 }
 
 void KeptFiles::advance() {
-  std::ptrdiff_t busy = std::ranges::count_if(files_, [](const auto& each) { return each.second.busy(); });
-  for (auto& [hash, file] : files_) {
-    const bool was_busy = file.busy();
-    if (was_busy || busy < most_copied_at_once) file.advance();
-    if (!was_busy && file.busy()) ++busy;
-  }
+  std::vector<BlobReplicator*> all;
+  for (auto& [hash, file] : files_) all.push_back(&file);
+  advance_some(all);
 }
 
 void KeptFiles::note_recorded(const Action& then) {
@@ -47,7 +37,6 @@ bool KeptFiles::any(const std::function<bool(const BlobReplicator&)>& holds) con
 }
 
 bool KeptFiles::secure() const { return !any(std::not_fn(&BlobReplicator::secure)); }
-bool KeptFiles::busy() const { return any(&BlobReplicator::busy); }
 bool KeptFiles::out_of_reach() const { return any(&BlobReplicator::out_of_reach); }
 
 bool KeptFiles::is_lost() const {
@@ -59,16 +48,6 @@ std::string KeptFiles::problem() const {
     if (!file.problem().empty()) return file.problem();
   }
   return "";
-}
-
-void KeptFiles::list_needs(Account& account, Need::Kind kind, const std::vector<KeptFile>& recorded) {
-  std::map<std::string_view, Names> holders;
-  for (const KeptFile& file : recorded) holders[file.blobs.front().hash] = machines_of(file.copies);
-  for (auto& [hash, file] : files_) file.list_need(account, {kind, job_, std::move(holders[hash])});
-}
-
-void KeptFiles::list_kept(const std::string& machine, Names& names) const {
-  for (const auto& [hash, file] : files_) file.list_kept(machine, names);
 }
 
 }  // namespace troth::keeper

@@ -5,6 +5,16 @@
 
 namespace troth::keeper {
 
+// One of a job's files, as the account, repair and release all see it.
+struct FileRow {
+  enum class Stage { tentative, being_recorded, recorded };
+
+  BlobReplicator& replicator;
+  Need::Kind kind;
+  Stage stage;
+  Names holders;  // that the catalog has
+};
+
 // A KeptFile goes by the hash of its first blob.
 class KeptFiles {
  public:
@@ -29,13 +39,9 @@ class KeptFiles {
   void advance();
   void note_recorded(const Action& then);
   [[nodiscard]] bool secure() const;
-  [[nodiscard]] bool busy() const;
   [[nodiscard]] bool out_of_reach() const;
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] std::string problem() const;
-  void list_kept(const std::string& machine, Names& names) const;
-  // `recorded` are those of the files that the catalog has.
-  void list_needs(Account& account, Need::Kind kind, const std::vector<KeptFile>& recorded);
 
  private:
   [[nodiscard]] bool any(const std::function<bool(const BlobReplicator&)>& holds) const;

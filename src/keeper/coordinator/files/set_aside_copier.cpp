@@ -83,24 +83,22 @@ void SetAsideCopier::list_needs(const std::vector<SetAside>& entries, const Name
 
 bool SetAsideCopier::advance() {
   std::erase_if(repairs_, [](const auto& each) { return each.use_count() == 1; });
-  std::ptrdiff_t busy =
-      std::ranges::count_if(repairs_, [](const auto& each) { return each->replicator->busy(); });
+  std::vector<BlobReplicator*> sound;
   bool any_secured = false;
-  bool any_void = false;
   for (const std::shared_ptr<Repair>& repair : repairs_) {
     BlobReplicator& replicator = *repair->replicator;
     if (repair->files > 1 && !replicator.missing().empty()) {
       missed_.insert(replicator.missing().begin(), replicator.missing().end());
-      any_void = repair->is_void = true;
+      repair->is_void = true;
       continue;
     }
-    const bool was_busy = replicator.busy();
-    if (was_busy || busy < most_copied_at_once) replicator.advance();
-    if (!was_busy && replicator.busy()) ++busy;
+    sound.push_back(&replicator);
     const bool is_secure = replicator.secure();
     if (!std::exchange(repair->was_secure, is_secure) && is_secure) any_secured = true;
   }
-  if (any_void) std::erase_if(repair_by_hash_, [](const auto& each) { return each.second->is_void; });
+  advance_some(sound);
+  if (sound.size() < repairs_.size())
+    std::erase_if(repair_by_hash_, [](const auto& each) { return each.second->is_void; });
   return any_secured;
 }
 

@@ -283,7 +283,7 @@ void Mailbox::split(std::uint32_t page) {
   }
 }
 
-void Mailbox::repair() {
+void Mailbox::review() {
   for (auto next = batches_.begin(); next != batches_.end();) {
     if (const auto& [hash, batch] = *next++; now() > batch.asked_at + batch_patience) drop(std::string(hash));
   }
@@ -292,7 +292,6 @@ void Mailbox::repair() {
     if (missing > 0 && missing < pages_[page].entries.size()) split(page);
   }
   arriving_.advance();
-  files_.advance();
   for (std::uint32_t page = 0; page < pages_.size(); ++page) {
     if (files_.update(pages_[page].file)) write(page);
   }
@@ -304,16 +303,15 @@ void Mailbox::erase() {
     leadership_.ledger.write(mail_key(life_, page), std::nullopt, [] {});
 }
 
-void Mailbox::list_needs(Account& account) {
-  std::vector<KeptFile> recorded;
-  list_files(recorded);
-  files_.list_needs(account, Need::Kind::letters, recorded);
-  if (account.parting() != Parting::forget) arriving_.list_needs(account, Need::Kind::letters, {});
+void Mailbox::list_rows(std::vector<FileRow>& rows) {
+  for (std::uint32_t page = 0; page < pages_.size(); ++page)
+    rows.push_back({replicator_of(page), Need::Kind::letters, FileRow::Stage::recorded,
+                    machines_of(recorded_copies_[page])});
 }
 
-void Mailbox::list_files(std::vector<KeptFile>& files) const {
-  for (std::size_t page = 0; page < pages_.size(); ++page)
-    files.emplace_back(pages_[page].file).copies = recorded_copies_[page];
+void Mailbox::list_arriving(Account& account) {
+  for (const auto& [hash, batch] : batches_)
+    arriving_.at(hash).list_need(account, {Need::Kind::letters, job_});
 }
 
 }  // namespace troth::keeper

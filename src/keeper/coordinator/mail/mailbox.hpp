@@ -37,15 +37,15 @@ class Mailbox {
 
   // Runs `then` once every letter that has been written so far counts as recorded.
   void after_writes(Action then);
-  // Has the copies checked and made again, if that is due.
-  void repair();
+  // Records what has become of the copies, and goes on with the letters that are arriving.
+  void review();
   // Nothing is written afterwards.
   void erase();
-  [[nodiscard]] KeptFiles& files() { return files_; }
+  [[nodiscard]] bool is_secure() const { return files_.secure(); }
   [[nodiscard]] bool keeps(const std::string& hash) const { return hashes_.contains(hash); }
-  void list_needs(Account& account);
-  // Adds them with the holders that the catalog has.
-  void list_files(std::vector<KeptFile>& files) const;
+  void list_rows(std::vector<FileRow>& rows);
+  // These have no rows, since machines must go on showing a lost past's letter that is being sent again.
+  void list_arriving(Account& account);
 
  private:
   struct Place {
