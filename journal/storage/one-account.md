@@ -36,3 +36,24 @@ A copy counts only if its machine is up, and has shown it since it last restarte
 No machine goes until every one that is up has said what it keeps. A file that has no sound copy left keeps no machine, except that `retire` asks you to delete one that is set aside.
 A job that reads an input in place keeps none either: it finds the new holders.
 The catalog notes where set-aside files and the checkpoints of resting groups lie, so a later coordinator knows what a dead machine had.
+
+## One list of a job's files
+
+`Job::file_rows` gives a row for the inputs, for each file of the result and for each page of letters: its replicator, its kind, how far it is recorded, and the holders that the catalog has.
+The account enters those rows, release keeps what they name, and repair advances those that are recorded. Before, each of the three walked the job's members by itself, so a new kind of file could be missed by one of them.
+The rows are still made at each question. Two rules that were written twice are now written once: how many replicators may be busy (`advance_some`), and when a record takes new holders (`BlobReplicator::update`).
+
+**That saved 4 lines, where a third of 2,500 had been hoped for.** The hope counted seven copiers, but four of them were one already: `kept_files`, `set_aside_copier` and `repairer` copy nothing, and only decide which `BlobReplicator`s exist.
+Branches were counted with `llvm-cov` over seeds 1 to 2,000, at 4f780a33.
+
+| Source | Lines | Branches that seeds take | Outcome |
+|---|---|---|---|
+| `blob_replicator` | 497 | 87% | The one copier of named files. Seeds have no shared disks. |
+| `kept_files` | 74 | 97% | Its loop and its rows are merged. |
+| `set_aside_copier` | 107 | 93% | Its loop is merged. The rest makes batches from machines' lists, since no record has these files. |
+| `repairer` | 599 | 84% | Its round is about 30 lines. The rest decides what may be deleted and what is set aside. |
+| `part_mover` | 215 | 95% | Left. A part has no hash to be fetched by: its source pushes it, under an order that fences late ones. A common loop would keep both protocols, and only add an interface. |
+| `group_shelter` | 325 | 45% | Left. Seeds have no groups, so no copy of one is ever made. |
+| `checkpoint_patrol` | 86 | 70% | Left. It copies nothing, and its half for groups never runs. |
+
+Letters that are still arriving have no row. If they were wanted, machines would stop showing a lost past's letter of the same bytes, and `forget` could take its last copy.
