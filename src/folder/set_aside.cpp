@@ -24,6 +24,7 @@ void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life
     const bool is_of_life = stray.token.empty() || (entry.result_blob.hash.empty() && !stray.is_provisional);
     if (!is_of_life && stray.token != entry.token) continue;
     KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
+    if (!stray.token.empty()) entry.segments.insert(stray.blob.hash);
     if (stray.is_sound) annex.blobs = {stray.blob};
     annex.copies.push_back({copy->machine, 0, stray.path});
     if (stray.is_damaged) annex.lacking.push_back(copy->machine);
@@ -63,7 +64,9 @@ void claim_emitted(SetAside& entry, const std::vector<const StrayCopy*>& tellers
 
 // A copy that is made again has no provisional mark, so nothing that is unconfirmed gets one.
 std::vector<KeptFile> SetAside::kept_files() const {
-  std::vector<KeptFile> files = state == "unconfirmed" && !token.empty() ? std::vector<KeptFile>() : annexes;
+  std::vector<KeptFile> files = annexes;
+  if (state == "unconfirmed")
+    std::erase_if(files, [this](const KeptFile& file) { return segments.contains(file.blobs.front().hash); });
   if (state == "done") files.push_back({{result_blob}, copies, damaged});
   return files;
 }

@@ -29,6 +29,7 @@ struct SetAside {
   Names damaged;                        // those machines of `copies` whose result is
   bool is_life_sure = false;            // it has passed a checksum
   bool is_being_read = false;           // so it yet may
+  std::set<std::string> segments{};     // the hashes of the annexes that are no letters
   std::vector<EmittedAnnex> emitted{};  // with a result, only those that it names
   bool may_have_more_emitted = false;   // once its files have been read
   std::map<std::string, std::string>
