@@ -192,6 +192,53 @@ TEST(CheckpointTrap, ATaskIsRecordedForADroppedCutAfterTheNextIsArmed) {
   }
 }
 
+Count drop_values(Count count) {
+  for (Count i = 0; i < 8; ++i) {
+    (void)ready(i);
+    spend(200us);
+  }
+  return count + 1;
+}
+
+future<Count> chains_that_drop_values(const Arguments& /*unused*/) {
+  std::vector<future<Count>> ends(4, ready<Count>(0));
+  for (Count i = 0; i < links; ++i) ends[i % 4] = spawn<drop_values>(ends[i % 4]);
+  return spawn<add_up>(ends);
+}
+
+TEST(CheckpointTrap, ACutIsArmedAndPassesAWorkerThatIsFreeingAValue) {
+  Settings settings = often_restored(1);
+  settings.shape.workers = 4;
+  settings.checkpoint_interval = 10us;
+  settings.preemption = {64, 20ms};
+  const Probes probes = run_seeds(200, settings, program_of<chains_that_drop_values>(links, links + 2));
+  EXPECT_GT(probes[Probe::restores], probes[Probe::runs]);
+}
+
+Count add_words(const std::vector<Block>& blocks, Count /*late*/) {
+  Count sum = 0;
+  for (const Block& block : blocks) sum += word_of(block);
+  return sum;
+}
+
+future<Count> blocks_that_wait(const Arguments& /*unused*/) {
+  std::vector<future<Block>> blocks;
+  for (Count i = 0; i < 8; ++i) blocks.push_back(spawn<filled>(runtime::least_evicted_bytes, Count{1}));
+  future<Count> late = ready<Count>(0);
+  for (Count i = 0; i < 8; ++i) late = spawn<add_one_slowly>(late);
+  return spawn<add_words>(blocks, late);
+}
+
+// A damaged file's bits flip elsewhere at each reading.
+TEST(CheckpointTrap, ABlocksNameIsMisreadOnlyOnce) {
+  Settings settings = often_restored(1);
+  settings.preemption = {};
+  settings.faults = {.ended_attempts = 30, .damage_one_in = 1};
+  settings.most_commits_before_end = 2;
+  const Probes probes = run_seeds(500, settings, program_of<blocks_that_wait>(8, 18));
+  EXPECT_GT(probes[Probe::refused_files], probes[Probe::runs]);
+}
+
 Count copy_slowly(Count time, Count turn) {
   spend(turn * 100us);
   return time;

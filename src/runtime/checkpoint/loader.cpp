@@ -207,7 +207,8 @@ void Loader::check_unnamed_blocks(std::size_t share, std::size_t shares) const {
       if (!unnamed.contains(block.first)) continue;
       blaming(data.name, [&] {
         RecordReader in(*domain_.attempt.disk, data, block.second);
-        in.begin();
+        // It may have been only the first reading that went wrong.
+        begin_block_record(in, block.first);
         in.end();
       });
     }

@@ -236,11 +236,22 @@ void ThreadContext::release(Parcel& parcel) {
 }
 
 bool ThreadContext::retain_for_checkpoint(Cell& cell) {
+  constexpr Epoch after_all_cuts = std::numeric_limits<Epoch>::max();
   const Epoch set_in = cell.value_epoch.load(std::memory_order_relaxed);
   Cut& cut = domain_.cut;
-  if (set_in == 0 || set_in > cut.keep_through.load(std::memory_order_acquire)) return false;
+  if (set_in == 0) return false;
+  if (set_in > cut.keep_through.load(std::memory_order_acquire)) {
+    // A cut may be armed and pass this thread at any point, and fences it then. So either its scan does not
+    // see the stamp, or this sees the cut.
+    cell.value_epoch.store(after_all_cuts, std::memory_order_relaxed);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (set_in > cut.keep_through.load(std::memory_order_acquire)) return false;
+  }
   const std::lock_guard hold(cut.lock);
-  if (set_in > cut.keep_through.load(std::memory_order_relaxed)) return false;
+  if (set_in > cut.keep_through.load(std::memory_order_relaxed)) {
+    cell.value_epoch.store(after_all_cuts, std::memory_order_relaxed);
+    return false;
+  }
   cut.kept_bytes.fetch_add(sizeof cell + cell.value_bytes.load(std::memory_order_relaxed),
                            std::memory_order_relaxed);
   cell.next = std::exchange(cut.retained, &cell);
