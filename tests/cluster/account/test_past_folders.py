@@ -13,7 +13,8 @@ class FolderCase(PastCase):
     def end_with(self, *messages: bytes) -> tuple[int, str]:
         for turn, contents in enumerate(messages):
             self.send("a", f"in-{turn}", contents)
-        self.troth("resume", "a")
+        if self.job("a").get("held"):  # any other may have ended already
+            self.troth("resume", "a")
         status, _, errors = self.attempt("wait", "--dir", self.dir, "a")
         return status, errors
 
