@@ -22,7 +22,7 @@ from judge import PROMISES, Judge
 from plans import PLANS
 
 FAULT_SECONDS = 60
-RUN_SECONDS = 110  # about what a run takes in all, so none begins later than this before the end
+RUN_SECONDS = 140  # about what a run takes in all, so none begins later than this before the end
 SCENARIOS = """medley random restored_catalog loss_in_repair groups long_tasks_and_losses given_up_in_young_cuts calm
     unplaced site_etcd talks power_cut_after_young_cuts power_loss_when_done minority loss_in_copy thin_medley
     far_random hold_in_repair drain_in_repair storm_in_tight_memory old_disk_must_not_vote garbled""".split()

@@ -58,9 +58,12 @@ def run_while_held(judge: Judge, story: Story) -> bool:
     return not judge.was_out_of_touch(story, "a sound machine", hold["asked"], hold["at"] + 10)
 
 
-def lose_a_result(story: Story) -> bool:
-    results = [each for each in story.events["result answer"] if each["code"] == 0]
-    return len(results) > 1 and change(results[0], out="another\n") and results[0]["name"] == story.tag
+def lose_a_result(judge: Judge, story: Story) -> bool:
+    """One from before the catalog went back. Nothing is promised if every disk did."""
+    if any(each.get("loses_results") for each in judge.events["went back"]):
+        return False
+    result = first(story, "result answer", code=0, name=story.tag)
+    return bool(result) and judge.went_back(result["at"]) and change(result, out="another\n")
 
 
 def forget_later(judge: Judge, story: Story) -> bool:
@@ -101,8 +104,7 @@ SPOILERS: dict[str, Spoiler] = {
         {"attempt": 1, "machines": 99, "lost": None, "running_at": 0, "ended_because": ""}]),
     "once-at-a-time": run_twice,
     "out": lambda judge, story: is_steady(judge, story) and lose_a_file(first(story, "wait answer", code=0)),
-    "set-aside": lambda judge, story: judge.went_back(first(story, "result answer", code=0).get("at", 1e9))
-    and lose_a_result(story),
+    "set-aside": lose_a_result,
 }
 
 

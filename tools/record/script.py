@@ -12,6 +12,7 @@ from jobs import MASK, fingerprint, mix
 FAILED = -3  # in place of a value: the script's own error
 FAILURE = "as the script asks"
 MEBIBYTE = 1 << 17  # in words
+MOST_MILLISECONDS = 45_000  # of a script's long tasks and naps, so that several can end in the time that all get
 
 
 class Order(NamedTuple):
@@ -79,6 +80,8 @@ def draw(rng: random.Random, language: str, diet: Diet) -> list[Order]:
     unsteady: set[int] = set()  # values that a file cannot hold
     for number in range(1, rng.choice(diet.lengths)):
         order = draw_order(rng, rng.choices(list(verbs), list(verbs.values()))[0], number, live, diet)
+        longest = MOST_MILLISECONDS if sum(each.milliseconds for each in orders) < MOST_MILLISECONDS else 100
+        order = order._replace(milliseconds=min(order.milliseconds, longest))
         if order.verb in ("clock", "fail") or unsteady & {order.left, order.right}:
             unsteady.add(number)
             order = order._replace(verb="step") if order.verb == "emit" else order
@@ -96,7 +99,7 @@ def draw(rng: random.Random, language: str, diet: Diet) -> list[Order]:
             live.remove(dropped)
             orders.append(Order("drop", dropped))
         if language != "job" and rng.random() < 0.15:
-            orders.append(Order("nap", 0, milliseconds=rng.choice([20, 100, 300, 600, 4500])))
+            orders.append(Order("nap", 0, milliseconds=min(rng.choice([20, 100, 300, 600, 4500]), longest)))
     return orders + [Order("get", number) for number in sorted({*owed, *live})]
 
 

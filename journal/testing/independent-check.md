@@ -1,0 +1,93 @@
+# The independent check
+
+A model that had written none of Troth listed what the brief and the manual promise, and checked the clients' record against that while machines failed under load.
+Its tool is [tools/record](../../tools/record/README.md). It then mended what it found, so those three fixes have had no other reader.
+
+## How
+
+`troth-chaos` has no drivers, and nothing in it could see one task run twice at once. So this uses its machines and faults, with other clients and another judge.
+
+- One *script* of calls runs as a driver in C++, C or Fortran, or as a job. Python evaluates it in sequence. Sizes, times and readers have heavy tails, and only groups have hints.
+- Scripts read the clock and receive rival messages. The judge takes one answer for each, and every other answer and file must follow from those. That shows a mixture of runs, or of pasts.
+- A timed task notes every 50 ms that it still runs. That shows overlaps, and work during a hold.
+- Each campaign spoils its own sound records, in one way for each of the judge's 19 promises. The judge caught all 19.
+
+## The promises
+
+The names are those that the tool prints. Those in italics come from the scenarios of `troth-chaos`. The list was made from the longer manual, and the shorter one added nothing to it.
+
+| Promise | Source | Checked as |
+|---|---|---|
+| A promise is set once, and every read gives that value; a rollback leaves no mixture | G1 | `G1.one-run`, *G1.read*, *G1.set-once* |
+| No task waits for ever; a deadlock or a dropped promise is named | G2 | `G2.ends`, *G2.named* |
+| Storage is freed after its readers, and not before | G3 | `G3.no-leak`, and the values themselves |
+| The same bits or a named error, also with groups, eviction and giving way | G4 | `G4.result`, *G4.crash* |
+| Young and pending cuts keep new work | G4 | *G4.young* |
+| A plain long task outlasts a loss, and counts only for the same inputs | Long tasks | *G4.lingers*, `G1.one-run` |
+| No task runs twice at once, except on a machine that was given up | Design | `once-at-a-time` |
+| Done means two synced copies; an ended job does not change | G5 | *G5.synced*, *G5.fetch*, `ended.final` |
+| A partition stalls; one coordinator decides | G6 | `one-coordinator`, `G6.advances` |
+| Nothing accepted or done is lost to an old or empty disk; a retry gives one job | G7 | `G7.kept`, `G7.heals`, *G7.two-copies*, *G7.one-job* |
+| A fault that passes fails no job | G8 | `G8.no-failure`, `driver.error` |
+| A message or file has one value, and a done job has all its files | G9 | `G9.message`, `G9.file`, *G9.kept* |
+| `get()` gives the fault-free value, and is never contradicted | Driver, C and Fortran | `driver.value`, `driver.mpi` |
+| No remote is lost unless every copy is | Driver | `driver.error` |
+| A driver exits with 0 only if its job is done; a killed one's job ends; a paused one's goes on when it returns | Driver | `driver.exit`, `G2.ends` |
+| A held job runs no task | Giving way | `hold` |
+| A final cut keeps finished tasks; jobs go in order, within `--machines` | Giving way | *keeps-work*, *order*, `machines` |
+| A drained machine's disk may be destroyed | Giving way | `G7.kept`, `driver.error`, *retire* |
+| Nothing of a lost past reaches a later result; its results are set aside | Catalog | `era.fresh`, `set-aside` |
+| `wait` succeeds only if `--out` has no file of another past | Catalog | `out` |
+
+## What was covered
+
+Clusters had 2 to 10 stand-in machines, on six cores of an overloaded host. Apart from the last two rows, these count only the plans.
+
+| | Before the fixes | After |
+|---|---|---|
+| Runs of the plans | 34 | 56 |
+| Submitted jobs; drivers in C++, C, Fortran and MPI | 227; 101, 91, 36, 12 | 559; 246, 219, 50, 8 |
+| Drivers' calls; answers | 543,318; 56,070 | 886,210; 42,069 |
+| Commands | 13,702 | 24,549 |
+| Restarts; those that gave way | 1,049; 410 | 1,729; 815 |
+| Changes of coordinator; drains; catalogs that went back | 129; 17; 47 | 201; 10; 118 |
+| Lingering tasks; those in Fortran | 155; 43 | 188; 29 |
+| Attempts from a young or pending cut | 6 | 8 |
+| Jobs with groups; jobs that evicted | 20; 15 | 41; 13 |
+| Pairs of runs of one task; those that overlapped, all beside a machine that was out of touch | 148,767; 10 | 253,976; 15 |
+| `wait`s that named a lost past's file in `--out` | | 4 |
+| Runs of scenarios; their jobs | 35; 486 | 12; 151 |
+| Faults, of nearly 30 kinds | 576 | 704 |
+
+## What it found
+
+No wrong value or file.
+
+| Find | |
+|---|---|
+| [A driver lost its remotes to a fault that passed](../bugs/driver-lost-remotes-to-a-passing-fault.md) | Mended |
+| [`hold` returned before its tasks had stopped](../bugs/hold-returned-before-its-tasks-stopped.md) | Mended |
+| [A new keeper exited on a full disk](../bugs/new-keeper-exited-on-a-full-disk.md) | Mended |
+
+The check was itself wrong in these ways. Each change makes it accept a run that it had failed, so each is worth a second reader.
+
+| It objected to | Why that was no bug | Change |
+|---|---|---|
+| Paused drivers that died of SIGHUP | The shell that had started the campaign had exited | Drivers have their own sessions |
+| A driver that began while no keeper ran | It never had a job, and said why | That is a cause, if the cluster has no such job |
+| A driver's job that failed after the catalog went back | It had been cancelled in the lost past, and its inputs were gone | Allowed, with those words |
+| A value in C after "differs" | The handle had fetched it before | Only a new value counts |
+| Tasks during a hold | The coordinator was cut off, and had given up their machine | The attempt's end is evidence of that too |
+| A driver that had not ended 150 s after the faults | It advanced steadily, but its script had 159 s of long tasks and naps | Scripts have about 45 s of those, and the limit stays |
+
+## What it did not cover
+
+- **Placement shows only in the results.** The record cannot tell that a task was dealt, an input lent, a copy anchored or a value sent early. Three noisy machines of ten ran 12% of the timed tasks in two runs and 23% in three others, which only suggests that they rested.
+- **Young and pending cuts were few** beside drivers, and the history does not tell the two apart. The scenarios force them, without drivers.
+- **An overlap is excused** if either machine was cut off, paused or slowed at the time, whether or not it had yet been given up. Tasks with no time of their own leave no trail.
+- **A driver's errors are excused** once the catalog has gone back, and lost remotes after damage to checkpoints. Its values are still checked.
+- **That a task which could linger did so** is checked by one scenario, in C++. The plans only count them.
+- **Drivers:** several threads, `troth drive`, direct runs, `TROTH_CHECK`, a driver whose own network is cut, and promises in C and Fortran. MPI had two ranks, of which one called. A restore that does not fit has only a unit test.
+- **Scale:** hot values with thousands of readers, three or more copies of a part, failure domains, and real machines.
+- **Times:** the waits of ten minutes, starvation, stuck tasks, and how soon storage is freed or an idle job lends its machines.
+- `--out` on a file system without extended attributes; Slurm, ssh, Python, the solver, shared inputs, segments beside drivers, upgrades and `rekey`.
