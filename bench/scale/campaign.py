@@ -108,17 +108,18 @@ class Campaign:
                 os.kill(pid, signal.SIGCONT)
 
     def finish(self, job: str) -> Any:
-        """Its report, with a `course` of the seconds, the machines, and the groups that ran and were done."""
+        """Its report, with a `course` of the seconds, machines, tasks, CPU seconds, and groups running and done."""
         course = []
         deadline = time.monotonic() + float(self.settings["limit"])
         while not (output := self.troth("wait", job, "--json", "--timeout", SAMPLE_SECONDS)):
             for each in json.loads(self.troth("jobs", "--json") or "[]"):
                 if each["id"] != job:
                     continue
-                if groups := each.get("groups"):
-                    course.append([round(each["seconds"]), each.get("machines"), groups["running"], groups["done"]])
+                sample = [round(each.get(key) or 0) for key in ("seconds", "machines", "tasks", "cpu_seconds")]
+                groups = each.get("groups")
+                course.append(sample + ([groups["running"], groups["done"]] if groups else []))
                 if time.monotonic() > deadline:
-                    print("over the limit:", each, flush=True)
+                    print("over the limit:", self.troth("why", job), flush=True)
             if time.monotonic() > deadline:
                 self.troth("cancel", job)
                 output = self.troth("wait", job, "--json")
