@@ -10,3 +10,5 @@
 4. How soon is a silent machine given up, and is a healthy one ever?
 5. What does the coordinator take of its core, and how long does a job take to start?
 6. At what pace does `tidewell` go as one system? 494 machines took 37 s for a thirty-second of it, so we expect it to need over 1,000 s.
+
+**The 1,000 were refused again: no more than 500 were to be had.** So the same questions go to 500 machines, with four nodes each, which keeps 2,000 nodes.
