@@ -132,6 +132,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 
 ## Scale
 
+- [a-thousand-machines](scale/a-thousand-machines.md): On 500 machines, restores and the dispatcher are the limits.
 - [busy-is-not-dead](scale/busy-is-not-dead.md): A node that only waits for a core is not unreachable.
 - [earlier-scaling](scale/earlier-scaling.md): Large clusters' figures up to 0.2.0.
 - [groups](scale/groups.md): A group is a function from one file to another.

@@ -1,4 +1,4 @@
-"""Draws the plots of journal/scale/earlier-scaling.md from curves.json. Usage: plot.py FOLDER
+"""Draws the plot in curves.json. Usage: plot.py > docs/cluster/scaling.svg
 
 Both axes are logarithmic. A projected series is dashed, with hollow points.
 """
@@ -6,12 +6,11 @@ Both axes are logarithmic. A projected series is dashed, with hollow points.
 import json
 import math
 import pathlib
-import sys
 from typing import Any
 from xml.sax.saxutils import escape
 
-WIDTH, HEIGHT = 760, 360
-LEFT, RIGHT, TOP, BOTTOM = 64, 470, 36, 310
+WIDTH, HEIGHT = 800, 360
+LEFT, RIGHT, TOP, BOTTOM = 76, 470, 36, 310
 COLOURS = ("#1f63b5", "#c8510a", "#1b8049", "#8242a8", "#a82f45", "#555555")
 
 
@@ -65,10 +64,9 @@ def draw(plot: dict[str, Any]) -> str:
         parts.append(text(RIGHT + 56, key + 4, series["name"], "start"))
         fill = "white" if projected else colour
         parts += [f'<circle cx="{x}" cy="{y}" r="3.5" fill="{fill}" stroke="{colour}"/>' for x, y in placed]
-    return "\n".join([*parts, "</svg>\n"])
+    return "\n".join([*parts, "</svg>"])
 
 
 if __name__ == "__main__":
     curves = json.loads(pathlib.Path(__file__).with_name("curves.json").read_text())
-    for name, each in curves["plots"].items():
-        pathlib.Path(sys.argv[1], f"scaling-{name}.svg").write_text(draw(each))
+    print(draw(curves["plot"]))

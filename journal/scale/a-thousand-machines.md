@@ -12,3 +12,119 @@
 6. At what pace does `tidewell` go as one system? 494 machines took 37 s for a thirty-second of it, so we expect it to need over 1,000 s.
 
 **The 1,000 were refused again: no more than 500 were to be had.** So the same questions go to 500 machines, with four nodes each, which keeps 2,000 nodes.
+
+## The answers
+
+The build is 4f780a33. The machines took 3.60e11 steps a second in all, and 3.55e11 the second time: the slowest 2.3e8, and the middle eight tenths 6.4e8 to 8.0e8. A third measurement, at the end and just after a cluster's start, gave 3.17e11.
+Efficiency is against the first, or for the tree against whole cores, and lost machines still count. Every job that ended had the right answer. Two were cancelled.
+
+**The losses are silent, and no machine was destroyed:** a keeper and all beneath it get SIGSTOP. They end after the 24th, at 240 s. Four clusters ran in turn on the one set, and each machine also ran two small samplers of its CPU.
+
+| Cluster | Job, in this order | Seconds | Efficiency | Target, on 1,000 |
+|---|---|---|---|---|
+| First | An empty job's start, with a new program; with a known one | 1.77; 0.42 | | 2 s |
+| | 256 KiB to 8,000 readers | 0.085, 0.072, 0.093 | 1.15 × a plain broadcast, by medians | 2 × |
+| | The lopsided tree, of 60 s a core | 103.5 | **58%** | 85% |
+| | 2,000 × 16,384 | 131.5 | **77%** | 88% |
+| | 24,000 × 2,048 | 123.9 | **37%** | 80% |
+| | The tree, with 24 losses | **Cancelled at 332,** with 85% done | **Under 18%** | 70% |
+| | 2,000 × 16,384, with 13 losses | 135.9 | **75%** | 85% |
+| | `tidewell`, as one system | **Cancelled at 115,** with 14% of its tasks done | | 500 s |
+| 6777516b | An empty job's start | 3.03; 1.20 | | |
+| | The tree | 115.3 | 52% | |
+| | The tree, with 24 losses | 366.4 | 16% | |
+| Third | An empty job's start, with a new program | 1.83 | | 2 s |
+| | The tree | 104.5 | **57%** | 85% |
+| | The tree, with 24 losses | 319.8 | **19%** | 70% |
+| Fourth, with two nodes a machine | The start of the job that measures them | **2.54** | | 2 s |
+| | 24,000 × 2,048 | 96.3 | **47%** | 80% |
+
+The plain broadcast took 100, 74, 131, 69 and 62 ms, a few seconds after the keepers had started. The hot value's home sent 8 copies and served 24 operations, and a relay at most 8 and 33.
+The other starts took 0.4 to 1.9 s. With one job, the coordinator took 7 to 13% of a core, and 6777516b's 9 to 12%. The median keeper took 1 to 2%.
+
+## The tree, with no fault
+
+| Share of the 500 cores | Now, each run | 6777516b | Now, on 64 machines |
+|---|---|---|---|
+| The tree's own work | 58.0, 57.4% | 52.0% | 68% |
+| The rest of the nodes' CPU | 15, 15% | 14% | 15% |
+| Other processes and the kernel: mostly the tunnels, by elimination | 16, 17% | 20% | 18% for these three |
+| Taken by the hosts | 9, 9% | 12% | |
+| Idle | 1.5, 2% | 2% | |
+
+**The balance is good, and the cost of keeping it is not.** Its 3.0 billion tasks cost 2.6 µs each beyond their work, which alone caps it at 79%. The rest goes with the packets: 16 to 18 million tasks were stolen, in 10 million packets,
+and a machine sent 2,300 TCP segments a second. Under groups, which send 100 to 300, other processes took 5 to 6% and the hosts 2 to 3%. 6777516b stole half as many tasks, but sent 3,200 segments a second.
+
+## The tree, with losses
+
+**We expected 30 to 40%, and it hardly advances.** The figures above flatter it, since most of its work was done after the last loss.
+
+| | First cluster | Third | 6777516b |
+|---|---|---|---|
+| Tasks saved by the last loss, of 3,008 million | 293 | 1,126 | 2.7 |
+| So its efficiency while losses lasted | **2%** | **9%** | 0.02% |
+| Attempts that saved new work, of 24 | 5 | 16 | 1 |
+| A silent machine was given up after, s | 2.4 to 2.7 | 1.8, and then 1.0 to 1.15 | 2.4 to 3.4 |
+| The next attempt ran after a further | 3.5 to 6.7 | 2.2 to 9.4 | 2.6 to 4.6 |
+
+- **A restore is what grows with the cluster.** It took 0.7 to 1.2 s on 64 machines, and a start from the root takes 0.4 here. In the third cluster it also grew with the attempts, from about 3 s to 7. That leaves 2 or 3 s of each 10 to work and to cut.
+  6777516b's were quicker, but it only ever restored a cut from the job's first seconds.
+- **The likely cause is that every machine talks to most others.** Stealing scatters the tree's handles, and a restore sends each one's weight to its home. In the first cluster, 2 s into a restore, the median machine's busiest node had 313 descriptors.
+  From then until the attempt ran, the machines were 40 to 50% idle, so they were waiting and not loading. Repairs took 0.1 to 0.9 s in the 12 that we read. No restore was traced.
+- **The quick give-up gains 1.5 s of each 10,** which is probably the difference between 2% and 9%. In the first cluster it was off, because of the tiny systems' pauses below.
+- **No healthy machine was given up,** in 61 losses and about 25 minutes of work. Give-ups are from the last word heard. From the signal, the third cluster's were 2.3 s, and then 0.65 to 1.5.
+
+To reach 70%, a loss must cost under 3 s, restore included. That needs survivors that keep their connections, or an attempt that is smaller than the job.
+
+## Systems
+
+The kernels need 101 s. The queue was empty at about 101 s, half of the machines had ended by 114, and the last at 130. So **the last round is still the miss:** the machines were idle for 13% of the job.
+The earlier 500 took 123.7 s, on machines that were 2% quicker, with two nodes each. Thirteen losses cost 4 s and restarted 11 groups.
+
+## Tiny systems
+
+**We expected larger batches to lift 54% towards 80%, and it fell:** to 47% with the same two nodes a machine, and to 37% with four. Each is one run, and the 54% was on another set.
+
+- The dispatcher's machine was never idle, while the others were for 45 and 56% of the time. Its keeper got 41 and 38% of the core, which it shares with the trunk and a group.
+- That is 39 and 47 s of CPU, or 1.6 and 2.0 ms for each system. With the smaller batches it was about 31 s. **So the cost is for each system, and not for each group as [we had assumed](rehearsal-for-a-thousand.md#batches).**
+- No result reached the trunk in the first 28 to 32 s, and the last came 8 to 10 s after the work had ended.
+- That keeper was silent for up to 2.8 and 4.3 s at a time. Those pauses turned the quick give-up off for later jobs.
+
+On 16 stand-ins, 8,000 systems that do nothing still cost the dispatcher 0.66 ms each. Its profile has no one large part: 14% parses messages, 14% sends orders, 7% takes in bundles and 6% serves them.
+By the code, each bundle is a file that is hashed, renamed and fetched by itself, and a machine's orders are sent whole at every change, with every bundle of its finished groups.
+Nothing was changed. The things to try are one file and one name for a batch, and no group on the dispatcher's machine.
+
+## `tidewell`
+
+It ran 5.3 million of its 38.3 million tasks in 115 s, at a steady 46,000 a second. At that pace it would take 830 s, and by its own estimate it had done only 3%. It was cancelled, so **there is no digest,
+and no count for its hot values,** which a job reports only when it is done.
+
+Its workers spent 2% of their time in tasks, 59% waiting for values, 20% idle beside tasks that were queued elsewhere, and 19% with nothing to run. One machine had 296 of the 500 queued tasks, while 1,961 workers were idle.
+It had moved 48 GB in 14 million packets. Its longest chain was already 29 s, where the whole job's kernels have one of 24. Four nodes and a tunnel share each core.
+
+## The model
+
+`bench/scale/projection.py` deals systems to machines as the dispatcher does. Its start, its 5% for the runtime and its 4 ms for a system are from [the earlier 500](large-crews.md), and the spread of speeds from both sets.
+They were set once, with these runs known, and not fitted afterwards. The last four rows are this visit's.
+
+| Machines | Job | Seconds between losses | Measured, s | Model, s | Error |
+|---|---|---|---|---|---|
+| 64 | hlu:16384:256 |  | 136.3 | 139 | +2% |
+| 64 | hlu:2048:3072 |  | 57.7 | 52 | -9% |
+| 128 | hlu:16384:512 |  | 129.7 | 139 | +7% |
+| 128 | hlu:16384:512 |  | 155.0 | 139 | -10% |
+| 128 | hlu:16384:512 | 10 | 135.6 | 140 | +4% |
+| 128 | hlu:16384:512 | 10 | 141.3 | 140 | -1% |
+| 500 | hlu:16384:2000 |  | 123.7 | 133 | +8% |
+| 500 | hlu:16384:2000 | 10 | 124.7 | 133 | +7% |
+| 487 | hlu:2048:24000 |  | 82.1 | 99 | +21% |
+| 500 | hlu:16384:2000 |  | 131.5 | 136 | +3% |
+| 500 | hlu:16384:2000 | 10 | 135.9 | 136 | +0% |
+| 500 | hlu:2048:24000 |  | 123.9 | 99 | -20% |
+| 500 | hlu:2048:24000 |  | 96.3 | 99 | +3% |
+
+It is within 10% wherever the machines set the time. Where the dispatcher does, it is off by up to 21%, which **misses the aim of 20%.** In [the projection](../../docs/cluster/scaling.md#a-projection-to-2000-machines-of-64-cores) the dispatcher needs 32 s of 522.
+It has no connected job, since two sizes cannot both fit a model and test it.
+
+No run had several machines of many cores, so two things in the projection are untested. One is that a system takes 1.1 times its bound there. The other is that such a machine takes its whole share of the queue at once,
+which makes the job as slow as its slowest machine, unless that one's group lags enough to move. The earlier arithmetic missed this, and gave 78% for 8,000 systems on unequal machines, where the model gives 54%.

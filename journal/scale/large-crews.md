@@ -44,7 +44,7 @@ A second visit rehearses every stage of `bench/scale/many-machines`, and gives t
 
 ## The answers
 
-[The manual](../../docs/cluster/scaling.md) has the times. Every digest was right, and no healthy machine was given up.
+Four systems for each machine took 129.7 and 155.0 s, and with a machine destroyed every 10 s, 135.6 and 141.3. Every digest was right, and no healthy machine was given up.
 
 - **The last round is the largest loss.** In the first run the queue was empty at 100 s, and half of the machines were idle from 114 s to the end at 130. Until then a machine was idle for 0.5% of the time, and its keeper took 1.2%.
 - **Losses cost little more than the machines themselves.** Twelve of 128 are 5% of the capacity on average, and the job took 4.5% longer, with no checkpoint at all.
