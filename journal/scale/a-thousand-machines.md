@@ -102,6 +102,11 @@ and no count for its hot values,** which a job reports only when it is done.
 Its workers spent 2% of their time in tasks, 59% waiting for values, 20% idle beside tasks that were queued elsewhere, and 19% with nothing to run. One machine had 296 of the 500 queued tasks, while 1,961 workers were idle.
 It had moved 48 GB in 14 million packets. Its longest chain was already 29 s, where the whole job's kernels have one of 24. Four nodes and a tunnel share each core.
 
+## The coordinator
+
+Real machines cannot give it 2,000, so this is `measure_crowd.py 2000` again, on two cores of a very busy host. It took **0.51, 0.48 and 0.49 cores,** against the aim of 0.5, for 473 to 509 commits a second.
+The rehearsal's 0.67 was on four cores and under `perf`, so no gain is claimed. In that crowd a silent machine was given up after 2.8 to 3.6 s, and no other was.
+
 ## The model
 
 `bench/scale/projection.py` deals systems to machines as the dispatcher does. Its start, its 5% for the runtime and its 4 ms for a system are from [the earlier 500](large-crews.md), and the spread of speeds from both sets.
