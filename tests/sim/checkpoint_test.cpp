@@ -604,8 +604,9 @@ TEST(Checkpoint, AHistoryMayBeLargerThanTheBudget) {
   settings.uneven = true;
   settings.most_commits_before_end = 8;
   settings.faults = {.ended_attempts = 6, .abandon_one_in = 4, .damage_one_in = 8};
+  // A run restores 64 tasks, give or take 44, so the mean of a few is often below the bound.
   const Probes probes =
-      run_seeds(8, settings, program_of<watch_two_films>(links * (links - 1) + 14, 2 * links + 5));
+      run_seeds(64, settings, program_of<watch_two_films>(links * (links - 1) + 14, 2 * links + 5));
   EXPECT_GT(probes[Probe::restored_tasks], probes[Probe::runs] * links / 2);
 }
 
