@@ -22,12 +22,12 @@ The monitor counts a destroyed copy until 15 s after its repair, and faults spar
 
 ## What it costs
 
-On a loaded host, with the product's `-O1`, a seed takes about 35 ms of a core, for 40 simulated seconds and 5,000 events. So a million seeds need ten hours of a core, and have not been run.
+On a loaded host, with the product's `-O1`, a seed takes about 35 ms of a core, for 40 simulated seconds and 5,000 events. So a million seeds need ten hours of a core.
 One seed with 100 machines took 0.2 s. One with 2,000 took 73 s and 500 MB, and has not been profiled.
 
 ## What it found
 
-About 65,000 different seeds have been run, on builds that changed as bugs were mended. The last 26,000 gave four failures, all explained below.
+At first about 65,000 different seeds were run, on builds that changed as bugs were mended. The last 26,000 gave four failures, all explained below.
 
 | Bug | How often |
 |---|---|
@@ -72,3 +72,47 @@ Any change to the coordinator or the model shifts which seeds fail.
 
 Three were looser than the guarantees: copies on machines that had been let go still counted, a record could name one holder, and one provisional holder excused a file's promise.
 With all three tightened, seeds 1 to 12,000 pass, so they had hidden no breach. It is undecided whether two newcomers that join just after every machine was freed are safe.
+
+## A million seeds
+
+Seeds 1,000,001 to 2,000,000 ran once each, in 70 minutes, 16 at a time on a busy host. The build changed as bugs were mended, so no one commit has had all.
+A profile was flat, with most of the time in JSON and strings. Preloading tcmalloc saved about 7%, and nothing else was changed.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| 4f780a33 | 357,250 | 20 |
+| A draft of 5e06f862, with the first fixes | 292,000 | 6 |
+| A draft of b44b361d, with [one list of files](../storage/one-account.md#one-list-of-a-jobs-files) | 106,250 | 6 |
+| A draft of 2e2eea31, with all fixes | 37,500 | 2 |
+| 2e2eea31 | 207,000 | 4 |
+
+The 38 were sorted by reading their traces, so the kinds are model-labelled. A fix shifts the seeds, so a seed that passes afterwards proves little.
+
+| Mended | Seeds |
+|---|---|
+| [A late request from a lost past](../bugs/release-from-a-lost-past.md) | 8 |
+| [A marked copy of a confirmed file](../bugs/marked-copy-of-a-confirmed-file.md) | 5 |
+| [A holder that the catalog does not name](../bugs/unnamed-holder-not-awaited.md) | 3 |
+| [A deposed keeper followed its predecessor](../bugs/deposed-keeper-followed-its-predecessor.md) | 2 |
+| [A forgotten machine was recorded late](../bugs/forgotten-machine-recorded-late.md) | 2 |
+| [Letters beside an unconfirmed result](../bugs/letters-beside-an-unconfirmed-result.md) | 2 |
+| [Segments without a head](../bugs/segments-without-a-head.md) | 1 |
+
+| Still failing | Seeds | One of them |
+|---|---|---|
+| A newcomer joins just after a machine has been freed. The model counts it as staying when it notices, and so destroys disks that were to be kept, or demands a second copy. The monitor was not eased. | 8 | 1,819,776 at 2e2eea31 |
+| After a restore, a drain does not wait for a marked copy of a set-aside file. Two of these are only probably so. | 4 | 1,091,385 at 4f780a33 |
+| After a restore, a message is only on an absent machine that the catalog has never had, and the job fails. | 1 | |
+| A machine is let go just as a copy lands on it, which nothing counts yet. | 1 | |
+| A machine is let go with the last copy of a checkpoint's part, just after another was forgotten. This is not explained. `forget` takes an attempt that has only begun to have loaded its checkpoint, which may be the cause. | 1 | |
+
+The runtime's simulator ran new seeds too, at 4f780a33.
+
+| Command | Seeds | Failed |
+|---|---|---|
+| `groups --seed 3000001` | 20,000 | 2, both mended: [a freed value](../bugs/value-freed-under-the-scan.md), and [a misread name](../bugs/block-name-misread-once.md). 5,000 more pass at 2e2eea31. |
+| `mail --seed 3000001` | 20,000 | 0 |
+| `random --seed 3000001` | 15,000 | 1. Seed 3010154 fails for want of 7.2 GB, with a budget of 4. This is not explained. |
+| `random --attrition --seed 3100001` | 5,000 | 0 |
+
+`Checkpoint.AHistoryMayBeLargerThanTheBudget` had failed on unrelated changes. It wants a mean of over 50 restored tasks, and a run has 64, give or take 44. Of 20 sets of 8 seeds, 3 fell short, and none broke a guarantee. It now takes 64 seeds, with the same bound.
