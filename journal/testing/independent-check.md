@@ -1,7 +1,7 @@
 # The independent check
 
 A model that had written none of Troth listed what the brief and the manual promise, and checked the clients' record against that while machines failed under load.
-Its tool is [tools/record](../../tools/record/README.md). It then mended what it found, so those three fixes have had no other reader.
+Its tool is [tools/record](../../tools/record/README.md). It then mended what it found, and [another model has read those fixes](#a-second-reading).
 
 ## How
 
@@ -69,7 +69,7 @@ No wrong value or file.
 | [`hold` returned before its tasks had stopped](../bugs/hold-returned-before-its-tasks-stopped.md) | Mended |
 | [A new keeper exited on a full disk](../bugs/new-keeper-exited-on-a-full-disk.md) | Mended |
 
-The check was itself wrong in these ways. Each change makes it accept a run that it had failed, so each is worth a second reader.
+The check was itself wrong in these ways. Each change makes it accept a run that it had failed, so each has had [a second reading](#a-second-reading).
 
 | It objected to | Why that was no bug | Change |
 |---|---|---|
@@ -79,6 +79,20 @@ The check was itself wrong in these ways. Each change makes it accept a run that
 | A value in C after "differs" | The handle had fetched it before | Only a new value counts |
 | Tasks during a hold | The coordinator was cut off, and had given up their machine | The attempt's end is evidence of that too |
 | A driver that had not ended 150 s after the faults | It advanced steadily, but its script had 159 s of long tasks and naps | Scripts have about 45 s of those, and the limit stays |
+
+## A second reading
+
+| Change | Verdict |
+|---|---|
+| Drivers have their own sessions | Sound. The judge is the same. |
+| A driver that began with no keeper | Sound. It needs both those words and no job at the end. |
+| A driver's job that failed after the catalog went back | Right for that run, but **wider than its reason.** Any driver's job may now fail with "every copy of" once the catalog has gone back, whether or not it had ended in the lost past. Its values are still checked. |
+| A value in C after "differs" | Sound. It must repeat an earlier answer, and is still compared with the script's. |
+| Tasks during a hold | Sound for a machine that was given up. The loss may come at any time up to `resume`, so this would not notice a `hold` that returned before it. `SlowHoldTest` checks that. The same evidence now also excuses an overlap. |
+| Scripts of about 45 s | Accepted: a script that sleeps for longer than the limit tests nothing. The longest task, of 9 s, and the limit stay. It is a lighter load, and nothing records that the run was repeated with its old script and a limit to match. |
+
+The reader found nothing wrong in the three fixes. In one trial, while a driver's job waited for two dead machines of five, another job ran, and `hold`, `resume`, `retire` and `cancel` each returned within a second.
+One gap was seen in the code, and not reproduced: a coordinator that takes over an attempt which has already been stopped does not know its machines, so `hold` may return before a paused keeper is given up.
 
 ## What it did not cover
 
