@@ -29,6 +29,9 @@ class SimulatedTest(ProgramTest):
     def test_a_home_sends_few_copies_beside_relays_without_room(self) -> None:
         self.assert_passes("sim_test", "Arrival.DISABLED_AHomeSendsFewCopiesBesideRelaysWithoutRoom")
 
+    def test_a_home_sends_few_copies_of_thousands_of_hot_values(self) -> None:
+        self.assert_passes("sim_test", "HotValue.DISABLED_NorWhenItsWindowIsTakenAtEveryChildOfItsHome")
+
     def test_a_job_that_evicts_on_several_machines_keeps_half_of_its_cores_busy(self) -> None:
         cluster = ("--cluster", "rdma", "--machines", 4, "--workers", 4, "--memory-mib", 32 if TRIGGER else 4000)
         for seed in range(1, 6):
