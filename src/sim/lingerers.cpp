@@ -100,8 +100,11 @@ void Lingerers::tell(Timeline& timeline, Machines machines, const Members& membe
         if (task.machine != ended.machine) continue;
         if (task.ends_at > time) {
           news.awaited.push_back(other);
-          // The keepers would try again without lingerers, if the job did not fit beside them.
-          if (settings_.has_room()) news.memory_bytes = task.memory_bytes;
+          // The keepers would try again without lingerers, if the job did not fit beside them. And they keep
+          // no process that has over half of the budget, as one with a squeeze's ballast does.
+          if (settings_.memory_bytes >= Settings().memory_bytes &&
+              task.memory_bytes <= settings_.memory_bytes / 2)
+            news.memory_bytes = task.memory_bytes;
         } else if (task.value) {
           news.values.emplace_back(other, launch::lingered_file(other));
         }

@@ -116,11 +116,6 @@ struct Settings {
   Faults faults;
   std::uint32_t most_commits_before_end = 9;  // of an attempt that is to end
   Duration fault_window = 20ms;               // after an attempt starts
-
-  // The budget is neither tight nor squeezed.
-  [[nodiscard]] bool has_room() const {
-    return memory_bytes >= Settings().memory_bytes && faults.squeezes == 0;
-  }
 };
 
 // A small cluster with a bad network, tiny checkpoint intervals and, if asked, faults.

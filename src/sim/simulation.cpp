@@ -244,7 +244,8 @@ class AttemptRun {
         seen.about->home != attempt_.space_of(from)) {
       ++job_.probes[Probe::relayed_values];
     }
-    if (seen.is_copy() && settings_.monitored && settings_.has_room())
+    const bool has_room = settings_.memory_bytes >= Settings().memory_bytes && settings_.faults.squeezes == 0;
+    if (seen.is_copy() && settings_.monitored && has_room)
       monitor_.check_copy(*seen.about, from, runtime::ValueTree(attempt_.topology, from).most_copies());
     if (!job_.program.watch) return {};
     if (seen.topic == Topic::release) return watch_releases(seen, runtime::ByteReader(head));
