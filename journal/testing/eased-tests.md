@@ -38,8 +38,8 @@ These were judged by a model that had written none of them.
 |---|---|---|
 | `AHistoryMayBeLargerThanTheBudget` | It failed its bound on the mean of restored tasks, and went from 8 seeds to 64. | As strict. The bound, the faults and the first 8 seeds stay, and every run's answer is checked. [Three sets of 8 seeds in 20](coordinator-under-seeds.md#a-million-seeds) fall short by chance, and by the same figures one set of 64 in 200 would. |
 | `end_with` in test_past_folders.py | It resumes only a held job. | As strict. It failed when a job that nobody had held ended before `resume`. No assertion changed. |
-| `test_nor_is_it_to_a_machine_that_sees_no_marks` | It was removed. It demanded that a user's file does not fail `wait` when the writer sees no attributes and no past was lost. | **Eased.** The test was right, and its case now exits with 1. Its successor demands the opposite in a case that the writer cannot tell from it, where silence was a wrong answer. That is the safe choice, but a guard now fails a sound job. It is a known issue with no test in tests/open. |
-| `troth-sim random --seed 78000644` | It ran out of memory. Now a run with squeezes charges nothing for a lingering process. | The model was wrong: it charged the old ballast beside the new, and lacks the keeper's retry without lingerers. But **the change is wider than the fault,** since it drops the process's own memory too. No seed now has that memory and a squeeze together. Answers are checked as before. |
+| `test_nor_is_it_to_a_machine_that_sees_no_marks` | It was removed. It demanded that a user's file does not fail `wait` when the writer sees no attributes and no past was lost. | **Eased.** The test was right, and its case now exits with 1. Its successor demands the opposite in a case that the writer cannot tell from it, where silence was a wrong answer. That is the safe choice, but a guard now fails a sound job. It is a known issue, and its test is now in tests/open. |
+| `troth-sim random --seed 78000644` | It ran out of memory. Now a run with squeezes charges nothing for a lingering process. | The model was wrong: it charged the old ballast beside the new, and lacks the keeper's retry without lingerers. But **the change is wider than the fault,** since it drops the process's own memory too. No seed now has that memory and a squeeze together. Answers are checked as before. It was then narrowed to the keeper's own rule, which drops a process that has over half of the budget. That seed passes, and so does 3010154. |
 | The monitor of `troth-sim-keeper` | Within one transaction, it takes a list of one machine before the letters. | As strict. A transaction is atomic, and a cluster of one is promised one copy. A list of two or more is still taken after the letters. Its other changes only log, or follow the real keeper. |
 | tests/cluster/stored_job_test.cpp | Its store now has the leader's record. | As strict. No assertion changed. |
 
