@@ -21,11 +21,12 @@ function timeOfLoss({ lost, began_at: beganAt, ended_at: endedAt, ended_because:
   return lost?.first_silent_at || reason !== coordinatorChanged ? recorded : undefined;
 }
 
-// `lost` is the last attempt before `next` that ran.
-function costOf(lost, next, outages, hasGroups) {
+// `earlier` are the attempts before `next` that may have run. Where it is not known, the pause counts from the last that did.
+function costOf(earlier, next, outages, hasGroups) {
+  const lost = earlier.findLast((attempt) => attempt.running_at !== null) ?? earlier[0];
   const struckAt = timeOfLoss(lost, outages);
   const keptUntil = Math.max(next.checkpoint_at ?? 0, lost.running_at ?? lost.began_at);
-  const pause = runningAgain(next.running_at - (struckAt ?? keptUntil)) + (struckAt ? "" : " at most");
+  const pause = runningAgain(next.running_at - (struckAt ?? keptUntil)) + (struckAt && lost === earlier.at(-1) ? "" : " at most");
   // Groups have checkpoints of their own, and are counted a moment later.
   if (hasGroups && next.group_tasks === null) return pause;
   const groupTasks = next.group_tasks ?? 0;
@@ -53,7 +54,7 @@ function recoveriesOf({ id, groups, history = [] }, outages) {
   const event = (at, cost) => (at === null ? [] : [{ at, kind: "attempt", text: `job ${id}: ${cost}` }]);
   const ran = history.filter((attempt) => attempt.running_at !== null || attempt.ended_because === coordinatorChanged);
   return [
-    ...ran.slice(1).flatMap((next, index) => event(next.running_at, costOf(ran[index], next, outages, groups))),
+    ...ran.slice(1).flatMap((next, index) => event(next.running_at, costOf(ran.slice(0, index + 1), next, outages, groups))),
     ...history.flatMap((attempt) => attempt.group_losses ?? []).flatMap((loss) => lossOfGroups(id, loss)),
   ];
 }

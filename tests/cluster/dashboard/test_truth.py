@@ -128,6 +128,16 @@ class OutageTest(EventTest):
             latest = self.browser.run(events, overview)[0]
             self.assertRegex(latest["text"], f"after {pause}.0 s.* the {again}.0 s since")
 
+    def test_an_attempt_that_a_deposed_coordinator_began_hides_no_outage(self) -> None:
+        self.watch(1)
+        lost = {"attempt": 1, "began_at": 1, "running_at": 2, "ended_at": 50, "ended_because": "a node was killed"}
+        begun = {"began_at": 50, "running_at": None, "ended_at": 50.1, "ended_because": "the coordinator changed"}
+        later = {"began_at": 52, "running_at": 53, "ended_because": None, "checkpoint": 3, "checkpoint_at": 16}
+        job = {"id": "j", "history": [lost, begun, {**later, "restored_tasks": 7}]}
+        overview = {"history": {"since": 0, "events": [], "outages": [[20, 50.1]]}, "jobs": [job]}
+        events = "return import('./events.js').then(({ eventsOf }) => eventsOf(arguments[0]))"
+        self.assertRegex(self.browser.run(events, overview)[0]["text"], "after 33.0 s at most.* the 4.0 s since")
+
     def test_a_job_with_groups_has_that_event_too(self) -> None:
         self.watch(3)
         job = self.sweep(groups=3, steps=ENDLESS)
