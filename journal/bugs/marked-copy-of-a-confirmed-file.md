@@ -5,5 +5,5 @@
 - **Fix.** A job that may have a lost past keeps its marked copies until it is deleted. That is any that has not ended when a new timeline begins, and any at all if the catalog is known to have gone back.
 - **Wrong guesses.** That a known lapse would do: a stopped cluster that is restored whole shows none. And that ended jobs were safe: a snapshot may be of a past in which the job ended otherwise.
 - **Price.** The unconfirmed result of a job that is cancelled after a restart of the cluster stays on the disk until `troth delete`.
-- **Not mended.** A drain does not wait for such a copy, since copying it would confirm it. The file has one copy until its other holder is up and repair has run. Two seeds of a million showed this, and probably two more.
+- **Later.** [A drain did not wait for such a copy](marked-copy-let-go.md).
 - **Test.** `fences_pasts`, `test_a_copy_that_has_kept_its_mark_outlasts_the_other_past`.

@@ -97,14 +97,20 @@ The 38 were sorted by reading their traces, so the kinds are model-labelled. A f
 | [A forgotten machine was recorded late](../bugs/forgotten-machine-recorded-late.md) | 2 |
 | [Letters beside an unconfirmed result](../bugs/letters-beside-an-unconfirmed-result.md) | 2 |
 | [Segments without a head](../bugs/segments-without-a-head.md) | 1 |
+| [A marked copy was let go](../bugs/marked-copy-let-go.md) | 4 |
+| [Leaving holders were left out of the record](../bugs/leaving-holders-left-out-of-the-record.md) | 1 |
+
+The last two of those were mended after the million. Seeds 5,000,001 to 5,010,000 then passed.
 
 | Still failing | Seeds | One of them |
 |---|---|---|
 | A newcomer joins just after a machine has been freed. The model counts it as staying when it notices, and so destroys disks that were to be kept, or demands a second copy. The monitor was not eased. | 8 | 1,819,776 at 2e2eea31 |
-| After a restore, a drain does not wait for a marked copy of a set-aside file. Two of these are only probably so. | 4 | 1,091,385 at 4f780a33 |
-| After a restore, a message is only on an absent machine that the catalog has never had, and the job fails. | 1 | |
+| After a restore, a message is only on an absent machine that the catalog has never had, and the job fails. Nothing tells the coordinator to wait, so this is a condition. | 1 | 1,678,093 at 2e2eea31 |
 | A machine is let go just as a copy lands on it, which nothing counts yet. | 1 | |
-| A machine is let go with the last copy of a checkpoint's part, just after another was forgotten. This is not explained. `forget` takes an attempt that has only begun to have loaded its checkpoint, which may be the cause. | 1 | |
+
+The eight were replayed with a log of each decision to free a machine. In every one, the coordinator that decided did not yet have the newcomer in its roster.
+In six, every machine had notice, so the disks were to be kept. In two, one machine stayed, and had the file.
+In seed 1,798,804 the newcomer had been elected 70 ms before, unknown to the old coordinator. A keeper says the same whether it halts or has been drained, so an operator could make the model's mistake.
 
 The runtime's simulator ran new seeds too, at 4f780a33.
 

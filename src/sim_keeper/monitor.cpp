@@ -188,6 +188,15 @@ void Monitor::on_let_go(const Machine& machine, std::size_t staying) {
   count("machines let go");
   log_line(machine.name + " is let go");
   custody_.on_let_go(machine, std::clamp<std::size_t>(staying, 1, 2));
+  check_checkpoints_without(machine);
+}
+
+void Monitor::on_forgotten(const Machine& machine) {
+  custody_.on_forgotten(machine, went_back_at_ != Instant::min());
+  check_checkpoints_without(machine);
+}
+
+void Monitor::check_checkpoints_without(const Machine& machine) const {
   for (const JobRecord& job : unended_jobs()) {
     if (went_back_at_ == Instant::min()) check_parts_without(machine, job);
   }

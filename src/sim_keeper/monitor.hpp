@@ -35,9 +35,7 @@ class Monitor : public RunWatch {
   // What befalls disks. The first does nothing if the change could take a file's last copy.
   void change_disk(Machine& machine, Disk disk);
   void on_let_go(const Machine& machine, std::size_t staying);
-  void on_forgotten(const Machine& machine) {
-    custody_.on_forgotten(machine, went_back_at_ != Instant::min());
-  }
+  void on_forgotten(const Machine& machine);
 
   // What clients ask for. The first gives the Program's serial.
   [[nodiscard]] unsigned on_submission() { return ++submissions_; }
@@ -74,6 +72,7 @@ class Monitor : public RunWatch {
   void note_job(JobRecord record, bool is_new_write);
   void note_mail(const std::string& key, const std::string& text, bool is_new_write);
   void note_erasure(const std::string& id);
+  void check_checkpoints_without(const Machine& machine) const;
   void check_end(const Life& life);
   void check_result(const Life& life) const;
 

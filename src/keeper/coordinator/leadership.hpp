@@ -42,6 +42,8 @@ struct Leadership {
   std::function<bool(const std::string& hash)> was_confirmed;
   // Whether the catalog has that result as deleted. If so, machines hear of it again.
   std::function<bool(const std::string& hash)> rejects_result;
+  // Departures sets this. The machines, up or not, that neither retire nor have had notice.
+  std::function<std::size_t()> count_remaining;
 
   [[nodiscard]] Stamp next_stamp() {
     ++stamp.serial;

@@ -1,6 +1,9 @@
 """Saved work outlasts the machines that it was saved on."""
 
+import os
 import pathlib
+import shutil
+import signal
 
 from giving_way.test_giving_way import LONG_GRACE, RaceCase
 from harness import BIN, decay, eventually
@@ -44,6 +47,30 @@ class CheckpointTest(ChainCase):
         self.troth("resume", "a")
         self.assert_none_began_again("a")
         self.assertEqual(self.wait("a")["attempts"], 2)
+
+    def test_the_next_coordinator_knows_of_leaving_holders_if_only_one_machine_had_taken_over(self) -> None:
+        self.up(4, *LONG_GRACE)
+        self.chains("a", 1, options=("--machines", 1))
+        self.troth("hold", "a")
+        keepers = {each["name"]: each["keeper_pid"] for each in self.settle()["machines"]}
+        leaving = {name: keepers.pop(name) for name in self.on_disks("checkpoints/a/files/*")}
+        heir, away = keepers
+        self.kill_machines(away)
+        eventually("it is down", lambda: self.machine(away)["state"] == "down")
+        for keeper in leaving.values():
+            os.kill(keeper, signal.SIGTERM)
+        eventually("the heir has a copy", lambda: heir in self.on_disks("checkpoints/a/files/*.manifest"))
+        eventually("it coordinates", lambda: self.status()["coordinator"] == heir)
+        self.troth("cancel", self.submit_held())  # the catalog writes in order
+        self.kill_machines(heir)
+        shutil.rmtree(self.folder(heir) / "checkpoints/a")
+        for name in keepers:
+            self.succeed("keeper", "--dir", self.folder(name), "--detach")
+        eventually("they have stopped", lambda: not set(leaving.values()) & set(self.processes()))
+        self.wipe(*leaving)
+        self.troth("forget", *leaving)
+        self.troth("resume", "a")
+        self.assert_none_began_again("a")
 
     def test_a_job_that_began_with_no_spare_takes_one(self) -> None:
         self.up()

@@ -266,7 +266,9 @@ void Job::shelter_checkpoint() {
       sheltered_version_ = 0;
       shelters_at_ = now() + shelter_retry;
     }
-    if (const Names needed = mover_->needed(); std::exchange(checkpointed_on_, needed) != needed) {
+    // The record must name every machine that the account would keep, for the next coordinator's sake.
+    const std::size_t copies = std::min<std::size_t>(leadership_.count_remaining(), 2);
+    if (const Names needed = mover_->needed(copies); std::exchange(checkpointed_on_, needed) != needed) {
       record_holders(needed);
       save();
     }

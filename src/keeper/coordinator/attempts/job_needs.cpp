@@ -74,8 +74,9 @@ void Job::list_needs(Account& account) {
     }
   }
 
-  // An attempt that runs has loaded its checkpoint, and makes the next.
-  if (record_.checkpoint.attempt == 0 || (current_ && account.parting() == Parting::forget)) return;
+  // An attempt that is laid out has its checkpoint at hand, and makes the next.
+  const bool has_checkpoint = current_ && current_->is_laid_out();
+  if (record_.checkpoint.attempt == 0 || (has_checkpoint && account.parting() == Parting::forget)) return;
   Need whole{checkpoint, id, checkpointed_on_, waiting_};
   for (const JobRecord* const each : {&record_, &saved_})
     std::ranges::copy(each->checkpointed_on, std::back_inserter(whole.holders));

@@ -196,14 +196,15 @@ Shelter PartMover::findings(const Shelter& before) const {
   return found;
 }
 
-Names PartMover::needed() const {
+Names PartMover::needed(std::size_t copies) const {
+  const bool is_short = targets_.size() < copies;
   std::set<std::string> wanted;
   for (const Part& part : parts_) {
     std::ranges::copy_if(part.holders, std::inserter(wanted, wanted.end()), [&](const std::string& name) {
-      return targets_.contains(name) || !is_placed(part);
+      return targets_.contains(name) || is_short || !is_placed(part);
     });
   }
-  const bool complete = is_complete();
+  const bool complete = !is_short && is_complete();
   Names names;
   for (const std::string& name : charge_.sources) {
     if (wanted.erase(name) > 0 || (!complete && !heard_.contains(name))) names.push_back(name);

@@ -51,8 +51,8 @@ class PartMover {
   // "", or why a machine that is up may have a part that the targets still lack.
   [[nodiscard]] std::string problem() const { return is_complete() ? "" : problem_; }
   [[nodiscard]] bool has_moved_any() const { return has_moved_any_; }
-  // The targets that have parts, and the sources that may have some which those lack.
-  [[nodiscard]] Names needed() const;
+  // The targets that have parts, and the sources that may have one which is not yet on `copies` of those.
+  [[nodiscard]] Names needed(std::size_t copies) const;
   [[nodiscard]] Shelter findings(const Shelter& before) const;
 
  private:

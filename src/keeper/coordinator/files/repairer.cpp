@@ -359,17 +359,21 @@ bool Repairer::is_set_aside(const Stray& stray) const {
   return stray.is_result || !stray.life.empty();
 }
 
-std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
+std::vector<StrayCopy> Repairer::find_strays(const std::function<bool(const Stray&)>& counts) const {
   std::vector<StrayCopy> found;
   for (const auto& [name, entry] : leadership_.roster.entries()) {
     const std::vector<Stray>* const strays = strays_on(entry);
     if (strays == nullptr) continue;
     for (const Stray& stray : *strays) {
-      if ((!id.empty() && stray.job != id) || !is_set_aside(stray)) continue;
-      found.push_back({name, stray, job_of(stray) != nullptr});
+      if (counts(stray)) found.push_back({name, stray, job_of(stray) != nullptr});
     }
   }
-  return group_strays(found);
+  return found;
+}
+
+std::vector<SetAside> Repairer::set_aside(const std::string& id) const {
+  return group_strays(find_strays(
+      [&](const Stray& stray) { return (id.empty() || stray.job == id) && is_set_aside(stray); }));
 }
 
 std::vector<SetAside> Repairer::unseen_results() {
@@ -407,9 +411,40 @@ void Repairer::list_missed(const Json& receipts, Account& account) const {
   list_missed_jobs(receipts, std::move(traces), known, deleted_, unheard, account);
 }
 
+// A holder may have missed the word to take its mark off, and the catalog may have lost that word since. So a
+// marked copy is confirmed if any other is, and may be so while a machine that is down has not been heard.
+void Repairer::list_set_aside(Account& account) {
+  std::vector<StrayCopy> copies = find_strays([this](Stray stray) {
+    stray.is_provisional = false;
+    return is_set_aside(stray);
+  });
+  std::set<std::pair<std::string, std::string>> confirmed;  // lives and hashes
+  for (const StrayCopy& copy : copies) {
+    if (!copy.stray.is_provisional) confirmed.emplace(copy.stray.life, copy.stray.blob.hash);
+  }
+  const Roster::Entries& entries = leadership_.roster.entries();
+  for (StrayCopy& copy : copies) {
+    Stray& stray = copy.stray;
+    if (!stray.is_provisional || !account.machines().contains(copy.machine)) continue;
+    stray.is_provisional = !confirmed.contains({stray.life, stray.blob.hash});
+    const Job* const job = job_of(stray);
+    if (!stray.is_provisional || account.are_dead() || (job != nullptr && !job->record().may_have_lost_past))
+      continue;
+    const auto away = std::ranges::find_if(entries, [this](const auto& each) {
+      return each.second.state == "down" && may_keep_unshown(each.first);
+    });
+    if (away == entries.end()) continue;
+    Need need = Lot{stray.job, stray.life}.need_of({copy.machine});
+    need.detail = away->first + " may have its other copy; start it, or use troth forget";
+    account.enter(std::move(need));
+  }
+  std::erase_if(copies, [this](const StrayCopy& copy) { return !is_set_aside(copy.stray); });
+  copier_.list_needs(group_strays(copies), unheard_in(account), account);
+}
+
 void Repairer::list_needs(Account& account) {
   if (account.are_dead()) take_inventory();
-  copier_.list_needs(set_aside(""), unheard_in(account), account);
+  list_set_aside(account);
   if (!awaits_any()) return;
   account.enter({.kind = Need::Kind::unheard,
                  .holders = {account.machines().begin(), account.machines().end()},

@@ -92,6 +92,8 @@ class Repairer {
   [[nodiscard]] bool is_set_aside(const Stray& stray) const;
   [[nodiscard]] const std::vector<Stray>* strays_on(
       const Roster::Entry& entry) const;  // null until it answers
+  [[nodiscard]] std::vector<StrayCopy> find_strays(const std::function<bool(const Stray&)>& counts) const;
+  void list_set_aside(Account& account);
   [[nodiscard]] Names spent_among(const Told& told) const;
   [[nodiscard]] Lives take_revived(Told& told) const;
   [[nodiscard]] std::string latest_deleted(const std::string& id) const;

@@ -44,6 +44,10 @@ Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySeq
       reign_(std::move(reign)),
       resign_(std::move(resign)),
       may_resign_(!leadership.machine.leaves) {
+  leadership.count_remaining = [this] {
+    take_census();
+    return remaining_;
+  };
   Roster& roster = leadership.roster;
   for (const auto& [name, entry] : roster.entries()) known_.insert(name);
   const Json* const listed = leadership.tree.find(departures_key);
