@@ -28,11 +28,14 @@ class StrayTest(SetAsideCase, MailCase):
         eventually("it is mended", lambda: damaged.read_bytes() == sound)
 
     def test_notice_waits_for_a_marked_copy_whose_other_holder_is_away(self) -> None:
+        self.give_notice_beside_an_absent_copy(restores_the_absent=True)
+
+    def give_notice_beside_an_absent_copy(self, restores_the_absent: bool) -> None:
         self.up(4, *LONG_GRACE)
         eventually("the catalog has its holders", lambda: not self.status()["catalog"]["healing"])
         holders = self.status()["catalog"]["holders"]
         (away,) = {"m0", "m1", "m2", "m3"} - set(holders)
-        catalogs = [f"{name}/catalog" for name in holders]
+        catalogs = [f"{name}/catalog" for name in holders + [away] * restores_the_absent]
         self.back_up(*catalogs)
         self.troth("up")
         self.finish_monday()
