@@ -36,6 +36,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [cost-of-eight-machines](main-job/cost-of-eight-machines.md): What eight machines cost on a fast network.
 - [cost-of-the-fixes](main-job/cost-of-the-fixes.md): What the fixes of 0.3.0's update cost.
 - [earlier-figures](main-job/earlier-figures.md): Earlier releases' figures.
+- [figures-before-the-last](main-job/figures-before-the-last.md): The manual's figures before those of 0.4.0, with their targets.
 - [headline-number](main-job/headline-number.md): Seconds to a durable result are judged, and not efficiency.
 - [hlu-decomposition](main-job/hlu-decomposition.md): The H-LU's structure unfolds apart from its data.
 - [hlu-placement](main-job/hlu-placement.md): How the H-LU's hints were chosen.

@@ -2,7 +2,7 @@
 """usage: rank PREFIX SELF MACHINES UNKNOWNS SEED 'SETTINGS' ['SETTINGS'...]
 
 Start this once on each of the machines PREFIX0, PREFIX1, ... with the same arguments but SELF. For each set of
-settings, rank 0 prints the seconds, the digest, the bytes sent and the settings. See docs/performance.md."""
+settings, rank 0 prints the seconds, the digest, the bytes sent and the settings. See bench/README.md."""
 
 import hashlib
 import os

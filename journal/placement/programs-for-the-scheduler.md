@@ -5,7 +5,7 @@
 Six programs with no hints, of 2,000 core-seconds each, gained 6.8, 5.6, 5.1 and three times under 3.9 from 32 real machines of 8 cores. We have their shapes and their reports, but not their code.
 Our own irregular benchmarks miss their bounds by only 1.7 to 2.7 on 4 × 2, and stay narrow whatever `--work` is. A scheduler that was tuned on them would not meet these faults.
 
-So `apps/bench/large` has two programs of each shape, and [half are only timed](../../docs/performance.md#large-programs). A program earns its place if today's scheduler shows the real symptom on it.
+So `apps/bench/large` has two programs of each shape, and [half are only timed](../../bench/README.md#large-programs). A program earns its place if today's scheduler shows the real symptom on it.
 
 ## Today, in the simulator
 
