@@ -42,6 +42,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [hlu-placement](main-job/hlu-placement.md): How the H-LU's hints were chosen.
 - [last-chain](main-job/last-chain.md): What the last chain waits for at full size.
 - [last-figures-on-one-host](main-job/last-figures-on-one-host.md): Every target for one host and stand-ins, in turn with 6777516b.
+- [last-figures-on-32-machines](main-job/last-figures-on-32-machines.md): Every target on real machines, beside 6777516b.
 - [latency-across-machines](main-job/latency-across-machines.md): Where time goes between machines, and two cures that were kept.
 - [main-job-together](main-job/main-job-together.md): Five changes, timed together.
 - [running-twice](main-job/running-twice.md): The urgent chain is not run twice.

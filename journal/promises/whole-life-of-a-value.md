@@ -103,3 +103,5 @@ That build almost certainly lacked the bound. Its commit was rebased onto b758fa
 |---|---|---|
 | a7f3cc42, just before the bound | 19, 20, 20 | 101, 102, 102 |
 | With the bound | 15, 15, 15 | 83, 89, 81 |
+
+On real machines those two sent 18 and 15, and [`tidewell` keeps both bounds](../main-job/last-figures-on-32-machines.md#the-main-job).

@@ -62,7 +62,7 @@ One set of 32 × 8, seed 3, with the ten losses of the earlier run. The rows are
 - **Commits still stop,** after the second to fifth loss and until the last. In the first run an heir had 1.3 to 4.6 GB to send from the third loss on, at 70 to 250 MB/s, so its repair took 9 to 31 s. No loss took an heir with a young cut's last copy in these runs, which was luck.
   One link cannot send two such parts in 10 s, so that needs smaller repairs, as above.
 - **The last attempt is slower than 6777516b's.** It ran 0.27, 0.28 and 0.33 million tasks a second, against 0.37, and the calm run 0.40 on 32 machines. So most of the saved work is given back, and that was not traced.
-  Cuts with no pace may be a part of it. So may the heirs, which keep all that they adopt: here they adopt about three times as much.
+  Cuts with no pace may be a part of it. So may the heirs, which keep all that they adopt: here they adopt about three times as much. [A later pair](../main-job/last-figures-on-32-machines.md#losses) ran at one pace.
 - Without their pace, cuts saved more during the losses, and the job ended no sooner. The simpler rule stays.
 
 ## A power cut
