@@ -94,6 +94,56 @@ The check was itself wrong in these ways. Each change makes it accept a run that
 The reader found nothing wrong in the three fixes. In one trial, while a driver's job waited for two dead machines of five, another job ran, and `hold`, `resume`, `retire` and `cancel` each returned within a second.
 One gap was seen in the code, and not reproduced: a coordinator that takes over an attempt which has already been stopped does not know its machines, so `hold` may return before a paused keeper is given up.
 
+## The repeat
+
+Another model, which had written none of Troth or of the check, repeated it at e78ecaf8, after the round's last change to the product. It changed nothing in the judge, and played no run twice.
+
+| Seeds 5000 to 5110, on 24 cores | |
+|---|---|
+| Runs of the plans; of scenarios | 74; 37 |
+| Runs that passed; failed | 110; 1 |
+| Submitted jobs; drivers in C++, C, Fortran and MPI; jobs in scenarios | 699; 368, 276, 60, 24; 600 |
+| Drivers' calls; answers | 1,560,026; 114,250 |
+| Restarts; those that gave way | 2,294; 991 |
+| Changes of coordinator; drains; catalogs that went back | 275; 24; 120 |
+| Lingering tasks; attempts from a young or pending cut | 302; 17 |
+| Faults, of 30 kinds | 1,085 |
+
+No wrong answer or loss was seen. The judge's 19 promises were all kept, none was untested, and it caught all 19 doctored records. [The gaps below](#what-it-did-not-cover) remain.
+
+**The campaign failed,** since `loss_in_copy:5110` broke *G6.advances* with "no cut waited for the thin link". That scenario waits to see a cut that lacks only a throttled machine's copy, and then cuts a machine's power.
+It never saw one. The job was done after 49 s, in one attempt with 108 checkpoints and two copies of its result, 100 s before the fault. So the scenario missed its moment, and the job did not stall. Why it saw no such cut is not known; seed 5044 passed.
+The run then waited for a job that had ended to restart. It was stopped by hand at 243 s for lack of time, which broke *run.complete* and left out its last checks.
+
+The plans never play `retire`, and give `forget` only with `--force`, though e78ecaf8 changes both. So six more scenarios ran on seeds 5000 and 5001, and all 12 runs passed:
+`retire`, `forget`, `notice_while_others_away`, `notice_in_a_stall`, `damage_before_a_move` and `replaced_under_a_hold`.
+
+In a fresh clone, `scripts/demo`, the README's `fib` with the package installed outside the checkout, and the three `releases` tests passed. That build took its objects from a compiler cache, with warnings as errors.
+
+A reading of e78ecaf8 and 392d862e found no wrong answer or loss. These were seen in the code, and not reproduced:
+
+- After a restore or a restart of the cluster, a marked leftover makes `retire` wait for any machine that is down and unheard, even one that an earlier coordinator let go. The message names the remedy.
+- `forget` without `--force` gives up after its patience if an attempt that needs that machine's checkpoint is slow to be laid out.
+- The dashboard may say "nothing to do again" after a final cut, although a later attempt may have run unrecorded.
+
+### Promises that the list lacks
+
+These are in [the guarantees](../../docs/cluster/guarantees.md), and have no row above. The names in italics are checks in `troth-chaos`; other tests may cover the rest.
+
+| Source | Promise |
+|---|---|
+| G4 | Each row of the table of errors, apart from a crash (*G4.input*, *G4.replay*, *G4.no-progress*) |
+| G4 | A power cut costs only the work since the last save (*G4.resumes*); a part has two to five copies, in more than one failure domain; checkpoints go on when the disk gains room |
+| G5 | The copies are on different file systems, or the job is refused or waits; a result stays until `delete`; stopped folders give the right result or an error |
+| G6 | A cluster survives losses down to two (*G6.one-by-one*); a machine that was wrongly given up rejoins; no command speaks of a deleted job |
+| G7 | `forget` needs `--force` for a last copy; a keeper deals only with its own cluster (*G7.own-cluster*) |
+| G7 | A late request reaches no later job with that id; a stale `hold`, `resume`, `retire` or `forget` does nothing; nothing reaches `--out` after the end |
+| G8 | One half-broken machine stalls no other; a job fails for memory only if it fits nowhere |
+| G9 | Every client gets the files in the same order; a stopped cluster gives only confirmed ones; a lost message can be sent again |
+| Holds | A hold outlasts `down` and `up`, and its checkpoint is copied again as machines leave |
+| Groups | A lost machine stops only its own groups (*groups.alone*) |
+| Eviction | A damaged block sends the job back to its checkpoint |
+
 ## What it did not cover
 
 - **Placement shows only in the results.** The record cannot tell that a task was dealt, an input lent, a copy anchored or a value sent early. Three noisy machines of ten ran 12% of the timed tasks in two runs and 23% in three others, which only suggests that they rested.
