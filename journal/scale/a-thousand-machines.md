@@ -13,6 +13,11 @@
 
 **The 1,000 were refused again: no more than 500 were to be had.** So the same questions go to 500 machines, with four nodes each, which keeps 2,000 nodes.
 
+The first visit left two more, written before a second set of 500 was started:
+
+7. Does `tidewell` end as one system, with the right digest, and do its hot values stay within their bounds? We expect about 830 s.
+8. A restore of the tree takes 2 to 9 s. Where does that go? We expect that it waits for new connections.
+
 ## The answers
 
 The build is 4f780a33. The machines took 3.60e11 steps a second in all, and 3.55e11 the second time: the slowest 2.3e8, and the middle eight tenths 6.4e8 to 8.0e8. A third measurement, at the end and just after a cluster's start, gave 3.17e11.
