@@ -21,9 +21,9 @@ The first visit left two more, written before a second set of 500 was started:
 ## The answers
 
 The build is 4f780a33. The machines took 3.60e11 steps a second in all, and 3.55e11 the second time: the slowest 2.3e8, and the middle eight tenths 6.4e8 to 8.0e8. A third measurement, at the end and just after a cluster's start, gave 3.17e11.
-Efficiency is against the first, or for the tree against whole cores, and lost machines still count. Every job that ended had the right answer. Two were cancelled.
+Efficiency is against the first, or for the tree against whole cores, and lost machines still count. Every job that ended had the right answer. Three were cancelled.
 
-**The losses are silent, and no machine was destroyed:** a keeper and all beneath it get SIGSTOP. They end after the 24th, at 240 s. Four clusters ran in turn on the one set, and each machine also ran two small samplers of its CPU.
+**The losses are silent, and no machine was destroyed:** a keeper and all beneath it get SIGSTOP. They end after the 24th, at 240 s. Four clusters ran in turn on the first set, and each machine also ran two small samplers of its CPU. The second set ran only `tidewell`, with no sampler.
 
 | Cluster | Job, in this order | Seconds | Efficiency | Target, on 1,000 |
 |---|---|---|---|---|
@@ -34,7 +34,7 @@ Efficiency is against the first, or for the tree against whole cores, and lost m
 | | 24,000 × 2,048 | 123.9 | **37%** | 80% |
 | | The tree, with 24 losses | **Cancelled at 332,** with 85% done | **Under 18%** | 70% |
 | | 2,000 × 16,384, with 13 losses | 135.9 | **75%** | 85% |
-| | `tidewell`, as one system | **Cancelled at 115,** with 14% of its tasks done | | 500 s |
+| | `tidewell`, as one system | **Cancelled at 115,** with 9% of its tasks done | | 500 s |
 | 6777516b | An empty job's start | 3.03; 1.20 | | |
 | | The tree | 115.3 | 52% | |
 | | The tree, with 24 losses | 366.4 | 16% | |
@@ -43,6 +43,7 @@ Efficiency is against the first, or for the tree against whole cores, and lost m
 | | The tree, with 24 losses | 319.8 | **19%** | 70% |
 | Fourth, with two nodes a machine | The start of the job that measures them | **2.54** | | 2 s |
 | | 24,000 × 2,048 | 96.3 | **47%** | 80% |
+| The second set | `tidewell`, as one system; its start, with a new program | **Cancelled at 898,** with 79% of its tasks done; **2.05** | | 500 s; 2 s |
 
 The plain broadcast took 100, 74, 131, 69 and 62 ms, a few seconds after the keepers had started. The hot value's home sent 8 copies and served 24 operations, and a relay at most 8 and 33.
 The other starts took 0.4 to 1.9 s. With one job, the coordinator took 7 to 13% of a core, and 6777516b's 9 to 12%. The median keeper took 1 to 2%.
@@ -75,11 +76,29 @@ and a machine sent 2,300 TCP segments a second. Under groups, which send 100 to 
 - **A restore is what grows with the cluster.** It took 0.7 to 1.2 s on 64 machines, and a start from the root takes 0.4 here. In the third cluster it also grew with the attempts, from about 3 s to 7. That leaves 2 or 3 s of each 10 to work and to cut.
   6777516b's were quicker, but it only ever restored a cut from the job's first seconds.
 - **The likely cause is that every machine talks to most others.** Stealing scatters the tree's handles, and a restore sends each one's weight to its home. In the first cluster, 2 s into a restore, the median machine's busiest node had 313 descriptors.
-  From then until the attempt ran, the machines were 40 to 50% idle, so they were waiting and not loading. Repairs took 0.1 to 0.9 s in the 12 that we read. No restore was traced.
+  From then until the attempt ran, the machines were 40 to 50% idle, so they were waiting and not loading. Repairs took 0.1 to 0.9 s in the 12 that we read. [The samples](#where-a-restore-goes) say more.
 - **The quick give-up gains 1.5 s of each 10,** which is probably the difference between 2% and 9%. In the first cluster it was off, because of the tiny systems' pauses below.
 - **No healthy machine was given up,** in 61 losses and about 25 minutes of work. Give-ups are from the last word heard. From the signal, the third cluster's were 2.3 s, and then 0.65 to 1.5.
 
 To reach 70%, a loss must cost under 3 s, restore included. That needs survivors that keep their connections, or an attempt that is smaller than the job.
+
+### Where a restore goes
+
+No restore was traced, since `tidewell` took all of the second set's time. But each machine of the third cluster was sampled every 3 s, at its own phase. Laid over the start of each of the last 12 attempts, that gives about 1,000 samples for each half second. Those restores took 5.7 to 9.4 s, with a median of 6.7.
+
+| Seconds into the attempt | The median machine | Its nodes' CPU so far, s | Its busiest node's descriptors |
+|---|---|---|---|
+| 0 to 1 | Has no new node yet | 0 | |
+| 1 to 1.5 | Has started its nodes, which have few connections | 0.07 | 29 |
+| 1.5 to 3.5 | Connects to nearly every other | 0.44 | 377, 477, 500, 491 |
+| 3.5 to 6 | Opens no more, and waits | 0.57 | 485 to 487 |
+
+- **Loading is not the cost, and opening connections is only about 2 s of it,** so our guess was half right. By then every pair is connected: about 115,000 connections, which each attempt makes anew.
+- **About half is a wait after that.** From 3 s until the attempt ran, the median machine was 68% idle and its nodes took 6% of the core. Yet it sent 4,000 TCP segments a second, more than while the tree runs.
+- **The time grows with the peers.** In attempts 2 to 5 a node ended with about 200 to 300 descriptors, and a restore took 2.2 to 4.4 s.
+
+By the code, the attempt runs only when every claim has been answered and the counts of messages have balanced twice, so the slowest of all pairs sets the time. The samples do not say what those segments are, or what the last pair waits for.
+The tunnels may be part of it: above 256 machines they delay a packet to a peer that has not been sent to for half a minute, by seconds if many start at once.
 
 ## Systems
 
@@ -101,11 +120,25 @@ Nothing was changed. The things to try are one file and one name for a batch, an
 
 ## `tidewell`
 
-It ran 5.3 million of its 38.3 million tasks in 115 s, at a steady 46,000 a second. At that pace it would take 830 s, and by its own estimate it had done only 3%. It was cancelled, so **there is no digest,
-and no count for its hot values,** which a job reports only when it is done.
+**It needs about 1,130 s, and has never ended on 500 machines.** So **there is no digest, and no count for its hot values,** which a job reports only when it is done. 32 machines of 8 cores take 127 s.
 
-Its workers spent 2% of their time in tasks, 59% waiting for values, 20% idle beside tasks that were queued elsewhere, and 19% with nothing to run. One machine had 296 of the 500 queued tasks, while 1,961 workers were idle.
-It had moved 48 GB in 14 million packets. Its longest chain was already 29 s, where the whole job's kernels have one of 24. Four nodes and a tunnel share each core.
+| | First set | Second set |
+|---|---|---|
+| Cancelled at, s | 115 | 898 |
+| Tasks run, of 57.4 million | 5.3 | 45.5 |
+| Tasks a second | 46,000 | 50,600 |
+| The whole job at that pace, s | 1,250 | 1,130 |
+| Done, by its own estimate | 3% | 71%, of about 1,230 s |
+| Workers in tasks; waiting for values | 2%; 59% | 2%; 56% |
+| Idle beside tasks that were queued elsewhere; with nothing to run | 20%; 19% | 21%; 21% |
+| Moved | 48 GB in 14 million packets | 393 GB in 114 million |
+| Its longest chain so far, s | 29 | 252 |
+
+**Our 830 s was a mistake, and it cost the second visit its answer.** We had divided by the 38.3 million kernels, but a job counts all of its tasks. The visit was planned around that figure, with a limit of 1,000 s.
+The job's own estimate was 1,230 to 1,280 s from its 138th second on, and we trusted ours until the count passed 38.3 million. It could not end in the time that was left, so we cancelled it.
+
+The pace was steady throughout. The second run had one attempt and 53 checkpoints, and peaked at 199 GB over all machines. No machine was given up, and the longest pause was 1.3 s.
+In the first, one machine had 296 of the 500 queued tasks, while 1,961 workers were idle. The whole job's kernels have a longest chain of 24 s, but here four nodes and a tunnel share each core.
 
 ## The coordinator
 
@@ -114,8 +147,8 @@ The rehearsal's 0.67 was on four cores and under `perf`, so no gain is claimed. 
 
 ## The model
 
-`bench/scale/projection.py` deals systems to machines as the dispatcher does. Its start, its 5% for the runtime and its 4 ms for a system are from [the earlier 500](large-crews.md), and the spread of speeds from both sets.
-They were set once, with these runs known, and not fitted afterwards. The last four rows are this visit's.
+`bench/scale/projection.py` deals systems to machines as the dispatcher does. Its start, its 5% for the runtime and its 4 ms for a system are from [the earlier 500](large-crews.md), and the spread of speeds from those and the first set here.
+They were set once, with these runs known, and not fitted afterwards. The last four rows are the first visit's.
 
 | Machines | Job | Seconds between losses | Measured, s | Model, s | Error |
 |---|---|---|---|---|---|
