@@ -43,7 +43,7 @@ Efficiency is against the first, or for the tree against whole cores, and lost m
 | | The tree, with 24 losses | 319.8 | **19%** | 70% |
 | Fourth, with two nodes a machine | The start of the job that measures them | **2.54** | | 2 s |
 | | 24,000 × 2,048 | 96.3 | **47%** | 80% |
-| The second set | `tidewell`, as one system; its start, with a new program | **Cancelled at 898,** with 79% of its tasks done; **2.05** | | 500 s; 2 s |
+| The second set | `tidewell`, as one system; its start, with a new program | **Cancelled at 898,** with 77% of its tasks done; **2.05** | | 500 s; 2 s |
 
 The plain broadcast took 100, 74, 131, 69 and 62 ms, a few seconds after the keepers had started. The hot value's home sent 8 copies and served 24 operations, and a relay at most 8 and 33.
 The other starts took 0.4 to 1.9 s. With one job, the coordinator took 7 to 13% of a core, and 6777516b's 9 to 12%. The median keeper took 1 to 2%.
@@ -120,21 +120,21 @@ Nothing was changed. The things to try are one file and one name for a batch, an
 
 ## `tidewell`
 
-**It needs about 1,130 s, and has never ended on 500 machines.** So **there is no digest, and no count for its hot values,** which a job reports only when it is done. 32 machines of 8 cores take 127 s.
+**It needs about 1,170 s, and has never ended on 500 machines.** So **there is no digest, and no count for its hot values,** which a job reports only when it is done. 32 machines of 8 cores take 127 s.
 
 | | First set | Second set |
 |---|---|---|
 | Cancelled at, s | 115 | 898 |
-| Tasks run, of 57.4 million | 5.3 | 45.5 |
+| Tasks run, of 59.0 million | 5.3 | 45.5 |
 | Tasks a second | 46,000 | 50,600 |
-| The whole job at that pace, s | 1,250 | 1,130 |
+| The whole job at that pace, s | 1,280 | 1,170 |
 | Done, by its own estimate | 3% | 71%, of about 1,230 s |
 | Workers in tasks; waiting for values | 2%; 59% | 2%; 56% |
 | Idle beside tasks that were queued elsewhere; with nothing to run | 20%; 19% | 21%; 21% |
 | Moved | 48 GB in 14 million packets | 393 GB in 114 million |
 | Its longest chain so far, s | 29 | 252 |
 
-**Our 830 s was a mistake, and it cost the second visit its answer.** We had divided by the 38.3 million kernels, but a job counts all of its tasks. The visit was planned around that figure, with a limit of 1,000 s.
+**Our 830 s was a mistake, and it cost the second visit its answer.** We had divided by the 38.3 million kernels, but a job counts all of its tasks, which were [59.0 million](../main-job/baseline.md) on one machine with an earlier build. The visit was planned around that figure, with a limit of 1,000 s.
 The job's own estimate was 1,230 to 1,280 s from its 138th second on, and we trusted ours until the count passed 38.3 million. It could not end in the time that was left, so we cancelled it.
 
 The pace was steady throughout. The second run had one attempt and 53 checkpoints, and peaked at 199 GB over all machines. No machine was given up, and the longest pause was 1.3 s.
