@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bem/resonance.hpp"
+#include "hmatrix/solver/given_order.hpp"
 #include "hmatrix/solver/proof.hpp"
 
 namespace bem {
@@ -46,14 +47,14 @@ class Checks {
     Limits limits;
     Sensitivity resonance;
 
-    [[nodiscard]] troth::future<std::string> to(const hmatrix::Proved<Layer<T>>& proved, Sense sense,
-                                                const Vectors<T>& x, const Vectors<T>& b,
-                                                bool in_parts) const {
-      if (kept.bands.empty()) return troth::ready(std::string());
+    [[nodiscard]] troth::future<hmatrix::Verdict> to(const hmatrix::Proved<Layer<T>>& proved, Sense sense,
+                                                     const Vectors<T>& x, const Vectors<T>& b,
+                                                     bool in_parts) const {
+      if (kept.bands.empty()) return troth::ready(hmatrix::Verdict{});
       const Solved solved{proved.lu.matrix, sense, x, in_parts};
       const Vectors<T> changes =
           substitute(proved.lu, sense, with_noise(solved, b, kept.times(defect, sense, x)));
-      return troth::spawn<objection_to>(measure(solved, resonance, changes), limits, clusters);
+      return troth::spawn<judge>(measure(solved, resonance, changes), limits, clusters);
     }
   };
 
@@ -81,6 +82,11 @@ class Checks {
     double largest = 0;
     std::uint32_t row = 0;
   };
+
+  static hmatrix::Verdict judge(const Doubts& doubts, const Limits& limits,
+                                const hmatrix::Clusters& clusters) {
+    return {objection_to(doubts, limits, clusters), doubts.rounding};
+  }
 
   // The two parts of a load count together, or one that is only rounding errors would be the worst.
   static Matrix<double> whole_norms(bool in_parts, const std::vector<Matrix<double>>& panels) {

@@ -49,7 +49,7 @@ class Solver:
         import numpy
 
         self.job = job
-        self.error = 0.0  # a bound on the relative error of the last result's worst column
+        self.error = 0.0  # the relative error of the last result's worst column
         self._sent = 0
         self._unconfirmed: bytes | None = None
         twins = [other for other in solvers_of(job._link) if other.job.id == job.id]

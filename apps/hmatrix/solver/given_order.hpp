@@ -23,13 +23,18 @@ struct Answer {
   std::string refusal{};  // Why there is no result within the tolerance, or "".
 };
 
+struct Verdict {
+  std::string refusal{};  // Why a solution must be refused, or "".
+  double error = 0;       // One that the library's figure cannot see. The larger of the two is reported.
+};
+
 // A program's own check of each solution, beside the library's. This one has none.
 struct NoObjection {
-  // Returns at once. It gives why `x`, which solves the system for `b`, must be refused, or "".
+  // Returns at once. It judges `x`, which solves the system for `b`.
   template <Operator Op, class T>
-  static troth::future<std::string> to(const Proved<Op>& /*proved*/, Sense /*sense*/, const Vectors<T>& /*x*/,
-                                       const Vectors<T>& /*b*/, bool /*in_parts*/) {
-    return troth::ready(std::string());
+  static troth::future<Verdict> to(const Proved<Op>& /*proved*/, Sense /*sense*/, const Vectors<T>& /*x*/,
+                                   const Vectors<T>& /*b*/, bool /*in_parts*/) {
+    return troth::ready(Verdict{});
   }
 };
 
@@ -144,18 +149,18 @@ class GivenOrder {
       return troth::ready(
           Answer<T>{{}, "the matrix is singular, not finite, or too ill-conditioned for the tolerance"});
     }
-    const auto objection =
-        call.verb == Verb::multiply
-            ? troth::ready(std::string())
-            : call.objection.to(call.proved, call.sense(), refined.x, b.panels, call.in_parts);
+    const auto verdict = call.verb == Verb::multiply ? troth::ready(Verdict{})
+                                                     : call.objection.to(call.proved, call.sense(), refined.x,
+                                                                         b.panels, call.in_parts);
     return troth::spawn<join_panels>(call.proved.lu.matrix.op, call.clusters, call.verb, call.in_parts,
-                                     b.scaling, refined.x, refined.quality, call.proved.tolerance, objection);
+                                     b.scaling, refined.x, refined.quality, call.proved.tolerance, verdict);
   }
 
   static Answer<T> join_panels(const Op& op, const Clusters& clusters, Verb verb, bool in_parts,
                                const Scaling& scaling, const std::vector<Matrix<T>>& panels, Quality quality,
-                               double tolerance, const std::string& objection) {
-    if (!objection.empty()) return {{}, objection};
+                               double tolerance, const Verdict& verdict) {
+    if (!verdict.refusal.empty()) return {{}, verdict.refusal};
+    quality.error = std::max(quality.error, verdict.error);
     auto x = Matrix<T>::uninitialized(std::ssize(clusters.order), panels.front().columns);
     const View<T> out = x.edit();
     for (Index j = 0; j < out.columns; ++j) {
