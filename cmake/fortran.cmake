@@ -14,7 +14,8 @@ function(troth_add_fortran includes)
   # Programs are shipped to machines that have only the C library. CMake links with the C++ compiler and names
   # gfortran's libraries itself, so -static-libgfortran does nothing. These scripts stand for them.
   foreach(library IN ITEMS libgfortran libquadmath)
-    file(CONFIGURE OUTPUT ${folder}/${library}.so CONTENT "INPUT(-l:${library}.a)\n")
+    file(CONFIGURE OUTPUT ${folder}/${library}.so CONTENT "INPUT(\"${includes}/troth/gfortran.ld\")\n")
   endforeach()
-  target_link_options(troth_fortran INTERFACE $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:-L${folder}>)
+  set(options -L${folder} -Wl,--dynamic-list=${includes}/troth/gfortran.exports)
+  target_link_options(troth_fortran INTERFACE "$<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:${options}>")
 endfunction()

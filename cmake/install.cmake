@@ -57,8 +57,9 @@ Libs: -L\${pcfiledir}/.. ${pc_libraries} ${link_flags} -pthread -ldl -lrt $<JOIN
 endfunction()
 troth_install_pc(troth "-I${Boost_INCLUDE_DIR} -std=c++20" "")
 troth_install_pc(troth-c "" "-l:libstdc++.a -lm")
-# -static-libquadmath is new in GCC 13.
-troth_install_pc(troth-fortran -frecursive "-l:libstdc++.a -static-libgfortran -l:libgfortran.a -l:libquadmath.a -lm")
+set(gfortran \${pcfiledir}/${pc_includes}/troth/gfortran)
+troth_install_pc(troth-fortran -frecursive
+                 "-l:libstdc++.a -static-libgfortran -Wl,${gfortran}.ld,--dynamic-list=${gfortran}.exports -lm")
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Troth project")

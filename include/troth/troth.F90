@@ -1,6 +1,9 @@
 ! Troth for Fortran: troth.h, with arrays of any rank. See docs/programs/c-and-fortran.md.
 ! It is compiled with the program, since a module's file is good only for the compiler that made it.
 !
+! It never indexes a caller's array, since gfortran misplaces the elements of a pointer to a record's component.
+! The library copies them, by the array's C descriptor.
+!
 ! Outside a task, a call that fails stops the program unless it is given `stat`.
 module troth
   use, intrinsic :: iso_c_binding
@@ -71,10 +74,10 @@ module troth
       integer(c_int), value :: count, line
       type(c_ptr), value :: file
     end function
-    type(troth_handle) function c_array(type, elements, count) bind(c, name="troth_array")
+    type(troth_handle) function c_array(type, elements, count) bind(c, name="troth_array_described")
       import
       integer(c_int), value :: type
-      type(c_ptr), value :: elements
+      type(*), intent(in) :: elements(..)
       integer(c_int64_t), value :: count
     end function
     type(c_ptr) function c_allocate(array, type, count) bind(c, name="troth_allocate")
@@ -83,12 +86,24 @@ module troth
       integer(c_int), value :: type
       integer(c_int64_t), value :: count
     end function
-    integer(c_int) function c_get(from, type, elements, count) bind(c, name="troth_get")
+    integer(c_int) function c_get(from, type, elements, count) bind(c, name="troth_get_described")
       import
       type(troth_handle), value :: from
       integer(c_int), value :: type
-      type(c_ptr), value :: elements
+      type(*), intent(inout) :: elements(..)
       integer(c_int64_t), value :: count
+    end function
+    integer(c_int) function c_pack(from, count, packed) bind(c, name="troth_pack_handles")
+      import
+      type(*), intent(in) :: from(..)
+      integer(c_int64_t), value :: count
+      type(troth_handle) :: packed(*)
+    end function
+    integer(c_int) function c_unpack(to, count, packed) bind(c, name="troth_unpack_handles")
+      import
+      type(*), intent(inout) :: to(..)
+      integer(c_int64_t), value :: count
+      type(troth_handle), intent(in) :: packed(*)
     end function
     type(c_ptr) function c_view(from, type, count) bind(c, name="troth_view")
       import
@@ -140,6 +155,13 @@ contains
     if (.not. (succeeded .or. present(stat))) call c_stop_outside_task()
   end subroutine
 
+  subroutine pack_handles(handles, packed)
+    type(troth_handle), intent(in) :: handles(..)
+    type(troth_handle), allocatable, intent(out) :: packed(:)
+    allocate (packed(size(handles)))
+    call check(c_pack(handles, size(handles, kind=c_int64_t), packed) == 0)
+  end subroutine
+
   subroutine bridge(function, count, arguments, result) bind(c, name="")
     type(c_funptr), value :: function
     integer(c_int), value :: count
@@ -185,14 +207,15 @@ contains
   subroutine troth_call(result, name, arguments, stat)
     type(troth_handle), intent(inout) :: result
     character(*), intent(in) :: name
-    type(troth_handle), intent(in), optional :: arguments(:)
+    type(troth_handle), intent(in), optional :: arguments(..)
     integer, intent(out), optional :: stat
-    type(troth_handle) :: none(0)
+    type(troth_handle), allocatable :: packed(:)
     if (present(arguments)) then
-      call check(c_call(result, trim(name)//c_null_char, size(arguments, kind=c_int), arguments, c_null_ptr, 0_c_int) == 0, stat)
+      call pack_handles(arguments, packed)
     else
-      call check(c_call(result, trim(name)//c_null_char, 0_c_int, none, c_null_ptr, 0_c_int) == 0, stat)
+      allocate (packed(0))
     end if
+    call check(c_call(result, trim(name)//c_null_char, size(packed, kind=c_int), packed, c_null_ptr, 0_c_int) == 0, stat)
   end subroutine
 
   subroutine troth_promise(promise, future, label)
@@ -217,7 +240,7 @@ contains
     type(troth_handle), intent(inout) :: to(..)
     type(troth_handle), intent(in) :: from(..)
     type(troth_handle) :: one
-    type(troth_handle), allocatable :: copies(:)
+    type(troth_handle), allocatable :: old(:), given(:), copies(:)
     select rank (from)
     rank (0); call copy(one, from)
     end select
@@ -234,19 +257,17 @@ contains
       call check(.false.)
       return
     end if
-    allocate (copies(size(to)))
-    select rank (from)
-    rank (0); call copy(copies, one)
-#define STATEMENT call copy(copies, reshape(from, shape(copies)))
-#include "troth_ranks.inc"
-    end select
-    select rank (to)
-    rank (0); call copy(to, troth_move(copies(1)))
-#define STATEMENT call copy(to, reshape(copies, shape(to)))
-#include "troth_ranks.inc"
-    end select
-    call troth_release(copies)
-    call troth_release(one)
+    call pack_handles(to, old)
+    allocate (copies(size(old)))
+    if (rank(from) == 0) then
+      call copy(copies, one)
+      call troth_release(one)
+    else
+      call pack_handles(from, given)
+      call copy(copies, given)
+    end if
+    call troth_release(old)
+    call check(c_unpack(to, size(to, kind=c_int64_t), copies) == 0)
   end subroutine
 
   impure elemental subroutine troth_release(handle)

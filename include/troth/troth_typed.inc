@@ -1,22 +1,9 @@
 ! The procedures of troth.F90 that exist for each type. A pointer that cannot be given has no elements.
-! They pack sections themselves: for a `contiguous` parameter, gfortran 12 forgets to pack an associate name.
 
   function TYPED(array)(elements) result(handle)
-    ELEMENT, intent(in), target :: elements(..)
+    ELEMENT, intent(in) :: elements(..)
     type(troth_handle) :: handle
-    ELEMENT, allocatable, target :: packed(:)
-    type(c_ptr) :: first
-    first = c_null_ptr
-    if (is_contiguous(elements)) then
-      first = c_loc(elements)
-    else if (size(elements) > 0) then
-      select rank (elements)
-#define STATEMENT packed = reshape(elements, [size(elements)])
-#include "troth_ranks.inc"
-      end select
-      first = c_loc(packed)
-    end if
-    handle%id = transfer(c_array(CODE, first, size(elements, kind=c_int64_t)), handle%id)
+    handle%id = transfer(c_array(CODE, elements, size(elements, kind=c_int64_t)), handle%id)
   end function
 
   subroutine TYPED(allocate)(array, elements, count, stat)
@@ -34,21 +21,9 @@
 
   subroutine TYPED(get)(from, elements, stat)
     type(troth_handle), intent(in) :: from
-    ELEMENT, intent(inout), target :: elements(..)
+    ELEMENT, intent(inout) :: elements(..)
     integer, intent(out), optional :: stat
-    ELEMENT, allocatable, target :: packed(:)
-    logical :: succeeded
-    if (is_contiguous(elements)) then
-      succeeded = c_get(from, CODE, c_loc(elements), size(elements, kind=c_int64_t)) == 0
-    else
-      allocate (packed(size(elements)))
-      succeeded = c_get(from, CODE, c_loc(packed), size(packed, kind=c_int64_t)) == 0
-      select rank (elements)
-#define STATEMENT if (succeeded) elements = reshape(packed, shape(elements))
-#include "troth_ranks.inc"
-      end select
-    end if
-    call check(succeeded, stat)
+    call check(c_get(from, CODE, elements, size(elements, kind=c_int64_t)) == 0, stat)
   end subroutine
 
   subroutine TYPED(view)(from, elements, count, stat)

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "runtime/domain/domain.hpp"
+#include "runtime/foreign/described.hpp"
 #include "runtime/foreign/handles.hpp"
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
@@ -220,7 +221,7 @@ Held make_task(const char* name, std::span<const troth_handle> arguments, detail
 
 extern "C" {
 
-// This and the next are for troth.F90.
+// Those before troth_register are for troth.F90.
 int troth_register_bridged(const char* name, troth_function* function, int arguments, Bridge* bridge) {
   return guarded("troth_register", [&] {
     auto& [functions, by_name, has_started, unused] = program();
@@ -240,6 +241,30 @@ void troth_stop_outside_task() {
   if (running != nullptr) return;
   fmt::print(stderr, "troth: {}\n", latest_error);
   std::exit(1);  // NOLINT(concurrency-mt-unsafe)
+}
+
+troth_handle troth_array_described(int type, const Descriptor* elements, std::int64_t count) {
+  return temporary([&] {
+    const Described described(*elements, count);
+    Array array = new_array(type, count);
+    described.pack(array.mutable_data());
+    return Held{.array = std::move(array)};
+  });
+}
+
+int troth_get_described(troth_handle from, int type, const Descriptor* elements, std::int64_t count) {
+  return guarded("troth_get", [&] {
+    const Described described(*elements, count);
+    read(from, type, count, false, [&](const Array& array) { described.unpack(array.data()); });
+  });
+}
+
+int troth_pack_handles(const Descriptor* from, std::int64_t count, troth_handle* packed) {
+  return guarded("an array of handles", [&] { Described(*from, count).pack(packed); });
+}
+
+int troth_unpack_handles(const Descriptor* to, std::int64_t count, const troth_handle* packed) {
+  return guarded("an array of handles", [&] { Described(*to, count).unpack(packed); });
 }
 
 int troth_register(const char* name, troth_function* function, int arguments) {

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <memory>
+#include <tuple>
 
 #include "runtime/guest/libraries.hpp"
 #include "runtime/inspect/crash.hpp"
@@ -21,6 +22,16 @@ void* begin_thread(void* given) {
   troth::runtime::limit_openmp_threads();
   return start.function(start.argument);
 }
+
+// GCC's libraries name these weakly, and call them all once a program has threads, as Troth gives it. A
+// static link leaves a weak name null unless something needs it, and gfortran's library would crash.
+[[gnu::used]] constexpr std::tuple needed_by_gcc{
+    &pthread_cond_broadcast, &pthread_cond_destroy,   &pthread_cond_init,     &pthread_cond_signal,
+    &pthread_cond_wait,      &pthread_cond_timedwait, &pthread_detach,        &pthread_equal,
+    &pthread_once,           &pthread_getspecific,    &pthread_join,          &pthread_key_create,
+    &pthread_key_delete,     &pthread_mutex_destroy,  &pthread_mutex_init,    &pthread_mutex_lock,
+    &pthread_mutex_trylock,  &pthread_mutex_unlock,   &pthread_rwlock_rdlock, &pthread_rwlock_unlock,
+    &pthread_rwlock_wrlock,  &pthread_self,           &pthread_setspecific};
 
 }  // namespace
 

@@ -1,0 +1,1 @@
+troth_python_test(fortran_programs test_fortran.py)
