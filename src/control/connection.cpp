@@ -32,6 +32,9 @@ constexpr std::size_t record_bytes = std::size_t{16} << 10;  // the most in one 
 constexpr std::size_t max_attachment_bytes = std::size_t{1} << 30;
 constexpr std::size_t chunk_bytes = std::size_t{256} << 10;
 
+// AES-GCM is safe for 2^24.5 full records under one key (RFC 8446, 5.5). One message can add 2^16 to these.
+constexpr std::uint64_t usual_records_per_key = std::uint64_t{1} << 22;
+
 // Parsing takes any depth, but copying and printing recurse.
 bool is_shallow(const Json& value, int levels) {
   return !value.is_structured() ||
@@ -84,6 +87,7 @@ struct Tls::Context {
   bool checks_host = false;
   std::atomic<bool> closed = false;
   std::atomic<bool> needs_door = false;  // one has led where dialling did not
+  std::atomic<std::uint64_t> records_per_key = usual_records_per_key;
   std::mutex mutex;
   // These are guarded by mutex.
   std::string cluster;
@@ -102,6 +106,8 @@ void Tls::close_all() const {
   context_->closed = true;
   for (asio::io_context* connection : context_->connections) connection->stop();
 }
+
+void Tls::set_records_per_key(std::uint64_t count) const { context_->records_per_key = count; }
 
 void Tls::set_cluster(const std::string& id) const {
   const std::lock_guard lock(context_->mutex);
@@ -129,6 +135,8 @@ class Connection::Socket {
 
   Socket(const Tls& tls, std::string peer, Timeout timeout)
       : context_(tls.context_), tls_(io_, context_->context), peer_(std::move(peer)), timeout_(timeout) {
+    SSL_set_msg_callback(session(), count_traffic);
+    SSL_set_msg_callback_arg(session(), this);
     const std::lock_guard lock(context_->mutex);
     context_->connections.insert(&io_);
   }
@@ -178,12 +186,14 @@ class Connection::Socket {
     return found;
   }
   [[nodiscard]] const std::string& peer() const { return peer_; }
+  [[nodiscard]] std::uint64_t key_changes() const { return key_changes_; }
   SSL* session() { return tls_.native_handle(); }
   int descriptor() { return tls_.next_layer().native_handle(); }
 
   void write(std::string_view bytes) {
     if (bytes.size() > 2 * record_bytes && !streaming_) return write_together(bytes);
     while (!bytes.empty()) {
+      change_key_if_due();
       bytes.remove_prefix(await([&](const Done& done) { tls_.async_write_some(asio::buffer(bytes), done); }));
     }
   }
@@ -237,6 +247,25 @@ class Connection::Socket {
  private:
   using Bio = std::unique_ptr<BIO, decltype(&BIO_free)>;
 
+  static void count_traffic(int is_sent, int /*version*/, int type, const void* bytes, std::size_t size,
+                            SSL* /*session*/, void* socket) {
+    Socket& own = *static_cast<Socket*>(socket);
+    if (is_sent != 0 && type == SSL3_RT_HEADER) ++own.records_under_key_;
+    if (is_sent == 0 && type == SSL3_RT_HANDSHAKE && size != 0 &&
+        *static_cast<const unsigned char*>(bytes) == SSL3_MT_KEY_UPDATE)
+      ++own.key_changes_;
+  }
+
+  // The next write tells the other side. Requires: no write is under way.
+  void change_key_if_due() {
+    if (records_under_key_ < context_->records_per_key) return;
+    records_under_key_ = 0;
+    if (SSL_key_update(session(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) return;
+    // TLS 1.2, which a site's etcd may speak, cannot. Whoever uses the connection dials again.
+    ERR_clear_error();
+    ::shutdown(descriptor(), SHUT_RDWR);
+  }
+
   // Asio would copy each record once more, and make a system call and a packet of it.
   void write_together(std::string_view bytes) {
     if (!sealed_) {
@@ -246,6 +275,7 @@ class Connection::Socket {
       sealed_.reset(ends[1]);
     }
     for (; !bytes.empty(); bytes.remove_prefix(std::min(bytes.size(), chunk_bytes))) {
+      change_key_if_due();
       seal(bytes.substr(0, chunk_bytes));
       for (char* start = nullptr; BIO_pending(sealed_.get()) > 0;) {
         const auto size = static_cast<std::size_t>(BIO_nread(sealed_.get(), &start, INT_MAX));
@@ -366,6 +396,7 @@ class Connection::Socket {
       outgoing_.pop_front();
       write_next();
     };
+    change_key_if_due();
     asio::async_write(tls_, asio::buffer(*outgoing_.front()), on_written);
   }
 
@@ -381,6 +412,8 @@ class Connection::Socket {
   bool gave_up_ = false;
   bool watches_path_ = false;
   bool streaming_ = false;
+  std::uint64_t records_under_key_ = 0;  // that this side has sent
+  std::atomic<std::uint64_t> key_changes_ = 0;
   Header header_{0};
   std::string body_;
   std::deque<std::shared_ptr<const std::string>> outgoing_;
@@ -462,6 +495,8 @@ std::string Connection::receive_attachment(const Json& message) {
 }
 
 std::uint32_t Connection::resent_packets() const { return socket_->info().tcpi_total_retrans; }
+
+std::uint64_t Connection::key_changes() const { return socket_->key_changes(); }
 
 bool Connection::is_open() const {
   pollfd state{.fd = socket_->descriptor(), .events = POLLRDHUP};

@@ -65,6 +65,9 @@ class Tls {
   // Makes every connection of this context fail, now or later. One that streams ends.
   void close_all() const;
 
+  // Each side of a connection changes its key after this many records, at the most. For tests.
+  void set_records_per_key(std::uint64_t count) const;
+
   // Clusters may share credentials, so each has an id too. From now on every request names it, and a keeper
   // of another cluster turns the request away.
   void set_cluster(const std::string& id) const;
@@ -102,6 +105,8 @@ class Connection {
   void pace(std::uint64_t bytes_a_second);
   // How many packets the kernel has had to send again.
   [[nodiscard]] std::uint32_t resent_packets() const;
+  // How often the other side has changed its key.
+  [[nodiscard]] std::uint64_t key_changes() const;
   // Whether the other side has not closed it, as far as is known.
   [[nodiscard]] bool is_open() const;
 
