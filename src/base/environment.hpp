@@ -3,7 +3,9 @@
 
 #include <unistd.h>
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace troth {
 
@@ -14,6 +16,13 @@ namespace troth {
       return *each + name.size() + 1;
   }
   return nullptr;
+}
+
+// Each as NAME=VALUE.
+[[nodiscard]] inline std::vector<std::string> variables_now() {
+  std::vector<std::string> all;
+  for (char** each = environ; each != nullptr && *each != nullptr; ++each) all.emplace_back(*each);
+  return all;
 }
 
 }  // namespace troth

@@ -53,8 +53,10 @@ std::string own_time_zone() {
 }
 
 // As a program that the caller ran directly would have it, with no locale or PATH if the caller has none.
-keeper::Environment as_callers(keeper::Environment own, bool may_resume) {
-  const bool in_slurm = own.contains("SLURM_JOB_ID");
+keeper::Environment as_callers(keeper::Environment own, const JobOptions& options) {
+  const bool may_resume = !options.resume.empty();
+  // A driver's tasks must begin as its main() did, on whatever node that is.
+  const bool in_slurm = own.contains("SLURM_JOB_ID") && !options.is_driven;
   std::erase_if(own, [&](const auto& variable) {
     const auto& [name, value] = variable;
     if (name.starts_with("TROTH_")) return false;
@@ -103,7 +105,7 @@ keeper::Environment choose_environment(const JobOptions& options) {
     from_keeper.insert(listed.begin(), listed.end());
 
   keeper::Environment chosen =
-      options.has_callers_environment ? as_callers(own, !options.resume.empty()) : base_with_settings(own);
+      options.has_callers_environment ? as_callers(own, options) : base_with_settings(own);
   for (const std::string& name : from_keeper) chosen.erase(name);
   for (const auto& [name, value] : wished) chosen[name] = value;
   chosen[keeper::keeper_names_variable] = fmt::format("{}", fmt::join(from_keeper, ","));

@@ -268,7 +268,7 @@ Parcel wrap(const JobOptions& options) {
   require_one_meaning(submission, inputs, options.named_inputs);
   for (const std::string& name : submission.shared_inputs)
     submission.inputs[name] = add(parcel.copies.emplace_back(pin_shared_file(name))->path());
-  std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
+  if (!options.is_driven) std::ranges::copy(inputs_among(options.command), std::back_inserter(inputs));
   for (const NamedInput& input : options.named_inputs) inputs.push_back(input.path);
   for (const std::string& input : inputs) {
     if (submission.sources.contains(input) || submission.inputs.contains(input)) continue;

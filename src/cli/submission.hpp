@@ -23,6 +23,7 @@ struct JobOptions {
   Names environment;  // NAME=VALUE or NAME
   Names keeper_variables;
   bool has_callers_environment = false;
+  bool is_driven = false;  // its arguments are its driver's too, and so are the files that they name
   std::string id;
   std::string resume;      // the name of its lasting checkpoints
   bool continues = false;  // from the work that any earlier command has left under that name

@@ -88,6 +88,10 @@ void note_origin(Submission& submission, const std::string& name, const fs::path
   submission.origins["named"][name] = launch::encode_name(path.empty() ? path : fs::absolute(path));
 }
 
+void note_spared(Submission& submission, const fs::path& path) {
+  submission.origins["spared"].push_back(launch::encode_name(fs::absolute(path)));
+}
+
 fs::path origin_of(const Submission& submission, const std::string& name) {
   if (const auto named = submission.origins.find("named");
       named != submission.origins.end() && named->contains(name))
@@ -107,6 +111,8 @@ Json list_inputs(const Submission& submission) {
   add(noted_origin(submission, "program"), submission.program, false);
   for (const auto& [name, blob] : submission.inputs)
     add(origin_of(submission, name), blob, submission.shared_inputs.contains(name));
+  for (const Json& path : submission.origins.value("spared", Json::array()))
+    add(launch::decode_name(path), {}, false);
   return list;
 }
 

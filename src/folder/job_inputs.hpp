@@ -43,6 +43,9 @@ class JobInputs {
 // For an input whose name is not its path. `path` is "" if it never was a file of the user's.
 void note_origin(Submission& submission, const std::string& name, const fs::path& path);
 
+// For a file that the job is not given, and that none of its files may replace either.
+void note_spared(Submission& submission, const fs::path& path);
+
 // Where that input was, or for a shared one is; or "".
 [[nodiscard]] fs::path origin_of(const Submission& submission, const std::string& name);
 

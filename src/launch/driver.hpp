@@ -23,6 +23,13 @@ namespace troth::launch {
 inline constexpr const char* driven_variable = "TROTH_DRIVEN";
 // The socket with which a driver starts its one process, for the words below.
 inline constexpr int driver_descriptor = 3;
+// That process also gets the record of the driver's prologue; see runtime/driver/prologue.hpp.
+inline constexpr int prologue_descriptor = 4;
+// `troth link` gets the driver's program too, and sends that record as an input, whose name no file can have.
+inline constexpr int program_descriptor = 5;
+inline constexpr const char* prologue_input = "/proc/self/prologue/";
+// Open MPI gives a rank on another host only variables whose names begin so.
+inline constexpr std::string_view forwarded_prefix = "OMPI_";
 
 // The first byte of each packet between a driver and that process.
 enum class LinkWord : char {

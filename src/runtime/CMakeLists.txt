@@ -19,8 +19,8 @@ add_library(troth_start STATIC start.cpp)
 target_compile_options(troth_start PRIVATE -march=x86-64)  # it runs before the check for AVX2
 add_library(troth STATIC ${sources} $<TARGET_OBJECTS:troth_task_path>)
 add_library(troth::troth ALIAS troth)
-# A program takes from guest/ only the objects that it needs, and crash.cpp has its own options.
-troth_batch(troth EXCEPT /guest/|/crash.cpp)
+# A program takes from guest/ and driver/ only the objects that it needs, and crash.cpp has its own options.
+troth_batch(troth EXCEPT /guest/|/runtime/driver/|/crash.cpp)
 target_include_directories(troth PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_link_libraries(troth PUBLIC troth_flags PRIVATE troth_start troth_rma troth_memory)
 # gfortran would make large local arrays static, and workers would overwrite each other's.

@@ -3,10 +3,15 @@
 
 #include "cli/commands/job_commands.hpp"
 #include "cli/emitted_files.hpp"
+#include "cli/launch/driven_program.hpp"
+#include "cli/launch/job_folder.hpp"
+#include "cli/stored_variables.hpp"
 #include "control/carry.hpp"
 #include "control/process.hpp"
 #include "control/unfinished_files.hpp"
+#include "folder/job_inputs.hpp"
 #include "launch/driver.hpp"
+#include "launch/spared_inputs.hpp"
 
 namespace troth::cli {
 
@@ -20,14 +25,6 @@ class OwnDriver {
  public:
   OwnDriver() {
     if (pid_ == 0) throw std::runtime_error("only a troth::driver starts this command");
-  }
-
-  [[nodiscard]] fs::path program() const {
-    const fs::path running = fmt::format("/proc/{}/exe", pid_);
-    fs::path path = fs::read_symlink(running);
-    if (std::error_code ignored; !fs::equivalent(running, path, ignored))
-      throw std::runtime_error("the program's file has been replaced or removed since it started");
-    return path;
   }
 
   // Returns whether it is busy, if it has spoken since the last call.
@@ -97,15 +94,26 @@ std::string take_variable(const char* name) {
 }
 // NOLINTEND(concurrency-mt-unsafe)
 
-// The files that the arguments name are the driver's own, and so no inputs.
-Parcel wrap_driver(const OwnDriver& driver, const Names& command, JobCommandOptions& options) {
+std::string path_of_descriptor(int number) { return fmt::format("/proc/self/fd/{}", number); }
+
+fs::path drivers_program() {
+  const fs::path running = path_of_descriptor(launch::program_descriptor);
+  fs::path path = fs::read_symlink(running);
+  if (std::error_code ignored; !fs::equivalent(running, path, ignored))
+    throw std::runtime_error("the program's file has been replaced or removed since it started");
+  return path;
+}
+
+// The driver has started this process with the folder, variables and standard input that the job is to have.
+Parcel wrap_driver(const Names& command, JobCommandOptions& options) {
   CLI::App app;
+  app.add_option("--connect", options.where.addresses)->delimiter(',')->allow_extra_args(false);
   double hold_after = keeper::Submission().hold_after_seconds;
   app.add_option("--hold-after", hold_after)->check(CLI::Range(1.0, 1e9));
   add_submit_options(app, options);
   try {
     Names& words = command_line() = CLI::detail::split_up(take_variable("TROTH_SUBMIT"));
-    words.insert(words.end(), {"--", driver.program()});
+    words.insert(words.end(), {"--", drivers_program()});
     app.parse(Names(words.rbegin(), words.rend()));
   } catch (const CLI::ParseError& error) {
     throw std::runtime_error(fmt::format("TROTH_SUBMIT: {}", error.what()));
@@ -115,8 +123,16 @@ Parcel wrap_driver(const OwnDriver& driver, const Names& command, JobCommandOpti
     throw std::runtime_error("TROTH_SUBMIT takes only options, and not --no-checkpoints, --stdin or --id");
   (void)take_variable("TROTH_CLUSTER");
   job.has_callers_environment = true;
+  job.is_driven = true;
+  // These are for display. The prologue's record has their true bytes.
+  const Names arguments(command.begin() + 1, command.end());
+  for (const std::string& each : arguments) job.command.push_back(Json::parse(keeper::to_text(Json(each))));
+  job.named_inputs.push_back({launch::prologue_input, path_of_descriptor(launch::prologue_descriptor), true});
   Parcel parcel = wrap(job);
-  parcel.submission.command.insert(parcel.submission.command.end(), command.begin() + 1, command.end());
+  for (const std::string& each : arguments) {
+    if (std::error_code ignored; fs::is_regular_file(launch::file_named_by(each), ignored))
+      keeper::note_spared(parcel.submission, launch::file_named_by(each));
+  }
   parcel.submission.driven = true;
   parcel.submission.hold_after_seconds = hold_after;
   return parcel;
@@ -166,8 +182,11 @@ Json keep_linked(Client& client, OwnDriver& driver, const Addressee& job, Emitte
 // Returns the job's error, or "".
 std::string link(OwnDriver& driver, JobCommandOptions& options, const Names& command) {
   const std::string out = take_variable("TROTH_OUT");
-  const Parcel parcel = wrap_driver(driver, command, options);
+  if (!out.empty()) require_writable(out);
+  const Parcel parcel = wrap_driver(command, options);
   Client client = options.where.connect();
+  LinkNote note{name_of_variables(parcel.submission), fs::absolute(out.empty() ? "." : out)};
+  leave_note(client.dir(), parcel.submission.id, note);
   submit(client, parcel, time_to_accept(options));
   const Addressee job{parcel.submission.id, summary_of(client, parcel.submission.id).at("life")};
   EmittedFiles emitted(client, job, out.empty() ? "." : out);
@@ -179,6 +198,8 @@ std::string link(OwnDriver& driver, JobCommandOptions& options, const Names& com
     throw;
   }
   emitted.keep_up_with(summary, {});
+  note.has_delivered = emitted.are_all_written();
+  leave_note(client.dir(), job.id, note);
   if (summary.at("state") != "done")
     return fmt::format("job {}: {}", job.id, summary.at("error").get<std::string>());
   for (const std::string error : summary.at("unread_errors").at("first"))

@@ -16,10 +16,9 @@
 #include "cli/launch/slurm_memory.hpp"
 #include "cli/options.hpp"
 #include "cli/output.hpp"
+#include "cli/stored_variables.hpp"
 #include "cli/trace/trace.hpp"
 #include "control/unfinished_files.hpp"
-#include "control/variables_file.hpp"
-#include "folder/blob_store.hpp"
 
 namespace troth::cli {
 
@@ -81,25 +80,6 @@ void give_up(Client& client, EmittedFiles& emitted) {
   });
 }
 
-// Those of a job that has ended are soon released, which a cluster that stopped at once would never do.
-void await_release_of_variables(Client& client, keeper::Submission job) {
-  using namespace std::chrono_literals;
-  keeper::withdraw_variables(job);
-  const Json question{{"names", Names{keeper::kept_name(job.id, job.inputs.at(keeper::variables_input))}}};
-  try_to([&] {
-    const Json machines = client.try_call("status", {{"jobs", false}}, 2s).at("machines");
-    for (const Instant deadline = keeper::now() + 10s; keeper::now() < deadline;
-         std::this_thread::sleep_for(50ms)) {
-      std::atomic<bool> is_kept = false;
-      client.for_each_machine(machines, [&](const std::string&, keeper::Connection& machine) {
-        if (!machine.call("sound_among", question).at("names").empty()) is_kept = true;
-      });
-      if (!is_kept) return;
-    }
-    remark("troth: the job's variables stay in {} until that cluster next runs\n", client.dir().string());
-  });
-}
-
 // A cluster of this host or of --hosts.
 class OwnCluster {
  public:
@@ -146,7 +126,7 @@ class OwnCluster {
     try {
       Json job =
           await_delivery(client, emitted, check, [this] { return hosts_ && hosts_->awaits_silent_host(); });
-      if (!is_temporary_) await_release_of_variables(client, parcel.submission);
+      if (!is_temporary_) await_release_of_variables(client, {name_of_variables(parcel.submission)});
       if (checkpoints_) check_interrupt();  // which would keep the result from being delivered
       return job;
     } catch (const Interrupted&) {
@@ -156,7 +136,7 @@ class OwnCluster {
         if (!output) output.emplace(dir(), id, job_folder);  // the keepers have stopped
       } else {
         give_up(client, emitted);
-        if (!is_temporary_) await_release_of_variables(client, parcel.submission);
+        if (!is_temporary_) await_release_of_variables(client, {name_of_variables(parcel.submission)});
         if (!output) try_to([&] { print_logs(client, id, stderr); });
       }
       throw;
@@ -176,8 +156,13 @@ class OwnCluster {
   }
 
   void let_go(const Driven& driven) {
+    if (Client client(dir()); !is_temporary_) await_release_of_variables(client, driven.variables);
+    if (!driven.is_delivered) return;
+    // The only copies of a delivered file are not removed at once.
     if (!driven.has_emitted) lease_.spare_only({});
     if (!driven.has_emitted && hosts_) hosts_->spare_only({});
+    lease_.note_delivered();
+    if (hosts_) hosts_->note_delivered();
   }
 
  private:

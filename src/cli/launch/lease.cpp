@@ -164,10 +164,10 @@ Lease::~Lease() {
   mark_ = {};
   if (spared_) {
     prune(dir_, *spared_);
-    if (is_delivered_ && is_in_systems_folder_) ::mkdir((dir_ / delivered_mark).c_str(), S_IRWXU);
   } else {
     clear_abandoned(dir_);
   }
+  if (is_delivered_ && is_in_systems_folder_) ::mkdir((dir_ / delivered_mark).c_str(), S_IRWXU);
   // Dismisses the sweeper, and waits until it has gone.
   char word = 0;
   if (::send(sweeper_.get(), &word, 1, MSG_NOSIGNAL) == 1)

@@ -304,7 +304,9 @@ class Task {
           fmt::format("the task on {} died, and the program with it", plan_.nodes.front()));
     }
     const Driven driven = drive(meeting_.folder());
-    meeting_.finish(driven.has_emitted ? Json::object() : Json{{"copies", Names()}});
+    Json outcome{{"delivered", driven.is_delivered}};
+    if (!driven.has_emitted) outcome["copies"] = Names();
+    meeting_.finish(outcome);
     return driven.status;
   }
 

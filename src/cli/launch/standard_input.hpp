@@ -1,18 +1,10 @@
 // What a job gets of this command's standard input.
 #pragma once
 
+#include "base/input_kind.hpp"
 #include "cli/submission.hpp"
 
 namespace troth::cli {
-
-enum class InputKind {
-  empty,
-  file,   // it can be copied without consuming it
-  whole,  // a pipe that holds all that will ever come
-  open,   // a terminal, or a pipe that may never end
-};
-
-[[nodiscard]] InputKind standard_input_kind();
 
 // If a pipe that was open ends within `patience` with nothing in it, the job gets that empty input.
 void settle_standard_input(keeper::Submission& submission, std::chrono::milliseconds patience);

@@ -6,14 +6,15 @@
 #include <optional>
 #include <string>
 #include <utility>
-#include <vector>
+
+#include "runtime/driver/starting_point.hpp"
 
 namespace troth::runtime {
 
 class Companion {
  public:
-  // `command` is the driver's own. Throws troth::error.
-  explicit Companion(std::vector<std::string> command);
+  // Throws troth::error.
+  explicit Companion(const StartingPoint& from);
   // It cancels a job that has not ended, and waits for the process.
   ~Companion();
   Companion(const Companion&) = delete;

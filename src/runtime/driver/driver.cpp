@@ -8,6 +8,9 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <fstream>
+#include <iterator>
+#include <sstream>
 #include <thread>
 
 #include "base/clock.hpp"
@@ -18,6 +21,7 @@
 #include "runtime/domain/names.hpp"
 #include "runtime/driver/companion.hpp"
 #include "runtime/driver/dialogue.hpp"
+#include "runtime/guest/children.hpp"
 #include "runtime/task/held_memory.hpp"
 #include "runtime/task/outside.hpp"
 #include "runtime/task/process_domain.hpp"
@@ -29,18 +33,68 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A signal's handler may call exit() in a thread that is in the middle of a call.
-struct Lock : std::unique_lock<std::mutex> {
-  explicit Lock(std::mutex& mutex) : unique_lock(mutex, std::defer_lock) {
-    is_held_here = true;
-    lock();
+// Returns those that were blocked before.
+sigset_t block_signals() {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  return before;
+}
+
+// A signal's handler may call exit() in a thread that is in the middle of a call. This knows whether that
+// thread may have the mutex.
+class Lock {
+ public:
+  explicit Lock(std::mutex& mutex) : mutex_(mutex) { lock(); }
+  ~Lock() {
+    if (is_held_here) unlock();
   }
-  ~Lock() { is_held_here = false; }
   Lock(const Lock&) = delete;
   Lock& operator=(const Lock&) = delete;
 
-  static inline thread_local bool is_held_here = false;
+  void lock() {
+    if (own_signals_) block_signals();
+    is_held_here = true;
+    mutex_.lock();
+  }
+  void unlock() {
+    mutex_.unlock();
+    is_held_here = false;
+    if (own_signals_) pthread_sigmask(SIG_SETMASK, &*own_signals_, nullptr);
+  }
+
+  // For a long wait, which a handler can then always take over. It would slow down a call.
+  void defer_signals() {
+    if (!own_signals_) own_signals_ = block_signals();
+  }
+  void admit_signals() {
+    if (!own_signals_) return;
+    unlock();
+    own_signals_.reset();
+    lock();
+  }
+
+  static inline thread_local std::atomic<bool> is_held_here{false};
+
+ private:
+  std::mutex& mutex_;
+  std::optional<sigset_t> own_signals_;
 };
+
+// What that thread was doing while it did not have the mutex.
+thread_local bool is_user_here = false;
+thread_local bool polls_here = false;
+
+// Whether the first thread has ended, and the caller is the only other one.
+bool is_last_thread() {
+  std::string line;
+  std::getline(std::ifstream("/proc/self/stat"), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  const std::vector<std::string> all(std::istream_iterator<std::string>(fields), {});
+  constexpr std::size_t threads = 17;
+  return all.size() > threads && all.front() == "Z" && all[threads] == "2";
+}
 
 constexpr std::chrono::milliseconds look_interval = 50ms;
 constexpr Duration get_spin_time = 100us;
@@ -55,7 +109,7 @@ struct RemoteCell : Cell {
 
 class Driver final : public Outside {
  public:
-  explicit Driver(std::vector<std::string> command) : command_(std::move(command)) {}
+  explicit Driver(Prologue prologue) : starting_point_(std::move(prologue)) {}
 
   Parcel* new_parcel(const detail::ParcelShape& shape) override { return new_own_parcel(shape); }
   void release(Cell& cell) override;
@@ -68,38 +122,44 @@ class Driver final : public Outside {
 
   // In a child of fork(), whose copy of the lock may be held for good.
   std::atomic<bool> is_forked{false};
+  // The job has ended, and the program has been told how.
+  std::atomic<bool> is_settled{false};
   const int exceptions = std::uncaught_exceptions();
 
  private:
   struct Leave {
-    void operator()(Driver* driver) const { --driver->users_; }
+    void operator()(Driver* driver) const { driver->leave(); }
   };
 
   // Starts the job, if it has none. Throws if it has ended, or is ending. Otherwise close() waits for as long
   // as the result lasts.
   [[nodiscard]] std::unique_ptr<Driver, Leave> enter();
+  void leave();
   void start();
   [[noreturn]] void throw_ending();
   void turn(bool listens);
   void sleep(Lock& lock);
   template <class Holds>
   void wait(Lock& lock, const Holds& holds, Duration spin_time = {});
-  void look_after();
+  // Returns false if the program has no other thread left.
+  bool look_after();
+  void end_turn();
 
-  const std::vector<std::string> command_;
+  const StartingPoint starting_point_;
   std::mutex mutex_;  // guards the rest
   std::optional<Companion> companion_;
   std::optional<Dialogue> dialogue_;
   std::optional<std::string> ending_;  // "" if the job is done
   bool has_thrown_ = false;            // that
   bool is_closing_ = false;
+  bool has_sent_close_ = false;
   int users_ = 0;  // threads in a call or a get
   std::uint64_t last_id_ = 0;
   Instant used_at_;
   int bell_ = -1;  // for the one in poll()
   bool is_polled_ = false;
-  std::condition_variable turned_;
-  std::condition_variable has_left_over_;
+  std::atomic<std::uint32_t> turns_{0};  // not a condition, which a handler could not use from inside a wait
+  std::condition_variable_any has_left_over_;
   std::thread thread_;
 };
 
@@ -109,20 +169,25 @@ std::unique_ptr<Driver, Driver::Leave> Driver::enter() {
   used_at_ = time_now();
   if (!dialogue_) start();
   ++users_;
+  is_user_here = true;
   return std::unique_ptr<Driver, Leave>(this);
 }
 
+void Driver::leave() {
+  if (std::exchange(is_user_here, false)) --users_;
+}
+
 void Driver::start() {
-  companion_.emplace(command_);
+  companion_.emplace(starting_point_);
   dialogue_.emplace(companion_->is_on_cluster());
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   // The program's signals are for its own threads.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const sigset_t before = block_signals();
   const std::shared_ptr<void> masked(nullptr, [&](void*) { pthread_sigmask(SIG_SETMASK, &before, nullptr); });
-  thread_ = std::thread([this] { look_after(); });
+  thread_ = std::thread([this, before] {
+    // The last thread to end calls exit(0), and the signals are then its own.
+    if (!look_after()) pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  });
 }
 
 void Driver::throw_ending() {
@@ -143,14 +208,25 @@ void Driver::turn(bool listens) {
   }
   // It may be waiting for what has just been read, or on a socket that is closed.
   if (is_polled_) eventfd_write(bell_, 1);
-  turned_.notify_all();
+  end_turn();
   if (!ending_) return;
   dialogue_->hang_up();
   companion_.reset();
 }
 
+void Driver::end_turn() {
+  turns_.fetch_add(1);
+  turns_.notify_all();
+}
+
 void Driver::sleep(Lock& lock) {
-  if (std::exchange(is_polled_, true)) return turned_.wait(lock);
+  if (std::exchange(is_polled_, true)) {
+    const std::uint32_t seen = turns_.load();
+    lock.unlock();
+    turns_.wait(seen);
+    return lock.lock();
+  }
+  polls_here = true;
   const Wire* const wire = dialogue_->wire();
   const auto events =
       static_cast<short>(POLLIN | (wire != nullptr && wire->unsent_bytes() != 0 ? POLLOUT : 0));
@@ -160,10 +236,10 @@ void Driver::sleep(Lock& lock) {
   lock.unlock();
   poll(watched.data(), watched.size(), look_interval.count());
   lock.lock();
-  is_polled_ = false;
+  is_polled_ = polls_here = false;
   if (eventfd_t rings = 0; watched[0].revents != 0) eventfd_read(bell_, &rings);
   turn(watched[1].revents != 0);
-  turned_.notify_all();
+  end_turn();
 }
 
 template <class Holds>
@@ -174,6 +250,7 @@ void Driver::wait(Lock& lock, const Holds& holds, Duration spin_time) {
   for (const Instant until = time_now() + spin_time; !holds();) {
     if (ending_) throw_ending();
     if (is_polled_ || time_now() >= until) {
+      lock.defer_signals();
       sleep(lock);
       continue;
     }
@@ -184,11 +261,12 @@ void Driver::wait(Lock& lock, const Holds& holds, Duration spin_time) {
   }
 }
 
-void Driver::look_after() {
+bool Driver::look_after() {
   Lock lock(mutex_);
   for (Instant next_word; !ending_;) {
     if (const Instant now = time_now(); now >= next_word) {
       next_word = now + look_interval;
+      if (is_last_thread()) return false;
       const bool is_in_use = now < used_at_ + idle_time;
       if (!is_in_use && dialogue_->needs_job()) dialogue_->hurry();
       companion_->say_whether_busy(is_in_use || dialogue_->needs_job());
@@ -200,6 +278,7 @@ void Driver::look_after() {
       has_left_over_.wait_for(lock, look_interval);
     }
   }
+  return true;
 }
 
 Cell* Driver::call(std::uint32_t kind, detail::OwnedParcel arguments, const hints& wishes, Site site) {
@@ -233,7 +312,7 @@ Cell* Driver::call(std::uint32_t kind, detail::OwnedParcel arguments, const hint
 void Driver::release(Cell& cell) {
   if (cell.references.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   const std::unique_ptr<RemoteCell> last(static_cast<RemoteCell*>(&cell));
-  if (is_forked.load(relaxed)) return;
+  if (is_forked.load(relaxed) || Lock::is_held_here) return;
   const Lock lock(mutex_);
   if (!ending_) dialogue_->log({.type = Frame::Type::release, .id = last->called.id});
 }
@@ -260,23 +339,28 @@ void Driver::finish() {
 
 std::string Driver::close(bool cancels) {
   Lock lock(mutex_);
+  // If this is a signal's handler, the wait that it has interrupted will never go on.
+  leave();
+  if (std::exchange(polls_here, false)) is_polled_ = false;
   if (dialogue_ && !ending_ && !cancels) {
-    if (!std::exchange(is_closing_, true)) {
-      wait(lock, [this] { return users_ == 0 || ending_.has_value(); });
-      dialogue_->log({.type = Frame::Type::close});
-    }
+    is_closing_ = true;
+    wait(lock, [this] { return users_ == 0 || ending_.has_value(); });
+    if (!std::exchange(has_sent_close_, true)) dialogue_->log({.type = Frame::Type::close});
     wait(lock, [this] { return ending_.has_value(); });
     if (ending_->empty()) ending_ = dialogue_->loss();
   }
+  lock.admit_signals();
   if (!ending_) ending_ = "";
   if (dialogue_) dialogue_->hang_up();
   companion_.reset();
   if (is_polled_) eventfd_write(bell_, 1);
+  end_turn();
   has_left_over_.notify_one();
   std::string untold = cancels || std::exchange(has_thrown_, true) ? "" : *ending_;
+  is_settled = untold.empty();
   std::thread thread = std::move(thread_);
   lock.unlock();
-  if (thread.joinable()) thread.join();
+  if (thread.joinable()) thread.get_id() == std::this_thread::get_id() ? thread.detach() : thread.join();
   return untold;
 }
 
@@ -291,8 +375,13 @@ Driver& driver_of_process() {
 
 // A script must not go on as if the calls had run.
 void close_or_exit(bool cancels) {
-  if (the_driver->is_forked.load(relaxed) || Lock::is_held_here) return;
-  const std::string untold = the_driver->close(cancels);
+  if (the_driver->is_forked.load(relaxed) || (Lock::is_held_here && (cancels || the_driver->is_settled)))
+    return;
+  const std::string untold =
+      Lock::is_held_here
+          ? "the job is cancelled, since a signal's handler has called exit() in the middle of a "
+            "call; have it set a flag instead"
+          : the_driver->close(cancels);
   if (untold.empty()) return;
   fmt::print(stderr, "troth: {}\n", untold);
   std::exit(1);  // NOLINT(concurrency-mt-unsafe): the C library goes on with the rest of its handlers
@@ -307,10 +396,10 @@ namespace troth::detail {
 void open_driver(int argc, char** argv) {
   if (runtime::the_driver != nullptr || runtime::ProcessDomain::get() != nullptr)
     throw error("a program can have only one troth::driver, and none beside troth::run");
-  if (variable(launch::driven_variable) != nullptr) {
-    unsetenv(launch::driven_variable);
+  runtime::Prologue prologue = runtime::end_prologue();
+  if (runtime::runs_drivers_tasks()) {
     const bool is_on_host = variable(launch::launch_variable) == nullptr;
-    if (is_on_host) fcntl(launch::driver_descriptor, F_SETFD, FD_CLOEXEC);
+    if (!is_on_host) unsetenv("TROTH_OUT");  // which the prologue may have set, and `troth link` has taken
     const int status = run_job(argc, argv, nullptr);
     (void)std::fflush(nullptr);
     if (status == 0 && is_on_host) launch::tell_driver(launch::LinkWord::ended, "");
@@ -325,9 +414,10 @@ void open_driver(int argc, char** argv) {
   runtime::close_task_kinds();
   static constexpr std::array<std::byte, 1> no_heap{};
   runtime::held_memory::parents_heap = no_heap;
-  runtime::outside = runtime::the_driver = new runtime::Driver({argv, argv + argc});
+  runtime::outside = runtime::the_driver = new runtime::Driver(std::move(prologue));
+  runtime::see_all_waits();
   pthread_atfork(nullptr, nullptr, [] { runtime::the_driver->is_forked.store(true); });
-  on_exit([](int status, void*) { runtime::close_or_exit(status != 0); }, nullptr);
+  on_exit([](int status, void*) { runtime::close_or_exit(static_cast<std::uint8_t>(status) != 0); }, nullptr);
 }
 // NOLINTEND(concurrency-mt-unsafe)
 

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstddef>
 #include <string_view>
@@ -21,7 +22,8 @@
 namespace troth::runtime {
 namespace {
 
-const std::vector<pid_t>* all_nodes = nullptr;  // never destroyed, since exit handlers may wait too
+// This process, and then its hidden children. It is never destroyed, since exit handlers may wait too.
+constinit std::atomic<const std::vector<pid_t>*> all_nodes{nullptr};
 auto* const library_waitpid = replaced<pid_t(pid_t, int*, int)>("waitpid");
 auto* const library_waitid = replaced<int(idtype_t, id_t, siginfo_t*, int)>("waitid");
 
@@ -62,27 +64,29 @@ constinit std::array<pid_t, 64> inherited_children{};
   errno = before;
 }
 
-bool has_own_child() {
+bool has_own_child(const std::vector<pid_t>& hidden) {
   std::size_t nodes = 1;
   std::size_t others = 0;
-  each_child([&](pid_t child) { ++(std::ranges::count(*all_nodes, child) != 0 ? nodes : others); });
+  each_child([&](pid_t child) { ++(std::ranges::count(hidden, child) != 0 ? nodes : others); });
   // A list that lacks a node cannot be trusted to have the others.
-  return others != 0 || nodes < all_nodes->size();
+  return others != 0 || nodes < hidden.size();
 }
 
 // `wait` takes options, and returns as waitpid() does.
 template <class Wait>
 pid_t wait_for_own_child(bool any_child, int options, const Wait& wait) {
-  if (!any_child || all_nodes == nullptr || all_nodes->front() != getpid()) return wait(options);
+  const std::vector<pid_t>* const hidden = all_nodes.load();
+  if (!any_child || hidden == nullptr || hidden->front() != getpid()) return wait(options);
   if (const pid_t ended = wait(options | WNOHANG); ended != 0) return ended;
   const int before = errno;
-  const bool may_wait = has_own_child();
+  const bool may_wait = has_own_child(*hidden);
   errno = may_wait ? before : ECHILD;
   return may_wait ? wait(options) : -1;
 }
 
 void note_end(pid_t child, int status) {
-  const bool is_node = all_nodes != nullptr && std::ranges::count(*all_nodes, child) != 0;
+  const std::vector<pid_t>* const hidden = all_nodes.load();
+  const bool is_node = hidden != nullptr && std::ranges::count(*hidden, child) != 0;
   if (child > 0 && !is_node) note_childs_end(child, status);
 }
 
@@ -116,6 +120,11 @@ void hide_nodes_from_waits(const std::vector<pid_t>& nodes) {
   if (nodes.size() < 2) return;
   all_nodes = new std::vector(nodes);
   see_all_waits();
+}
+
+void hide_companion_from_waits(pid_t companion) {
+  static auto* const both = new std::vector{getpid(), companion};
+  all_nodes = companion != 0 ? both : nullptr;
 }
 
 void see_all_waits() {

@@ -18,6 +18,9 @@ namespace troth::runtime {
 // `nodes` has this process first. Requires: no other thread runs yet.
 void hide_nodes_from_waits(const std::vector<pid_t>& nodes);
 
+// Likewise for the one process that a driver starts, or none if it is 0. Requires: see_all_waits().
+void hide_companion_from_waits(pid_t companion);
+
 // Libraries' calls of wait(), wait3() and wait4() then go to the three below.
 void see_all_waits();
 

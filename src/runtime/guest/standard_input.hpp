@@ -8,6 +8,9 @@
 
 namespace troth::runtime {
 
+// From now on troth::standard_input() fails with that error.
+void withhold_standard_input(const char* why);
+
 // Once, before the nodes are forked. Throws std::system_error.
 void take_standard_input(const launch::Launch& launch);
 // For what the program does after a job that has succeeded.

@@ -1,0 +1,160 @@
+#include "runtime/driver/prologue.hpp"
+
+#include <sys/ioctl.h>
+
+#include <climits>
+#include <csignal>
+
+#include "base/environment.hpp"
+#include "base/whole_file.hpp"
+#include "launch/driver.hpp"
+#include "launch/launch.hpp"
+#include "runtime/guest/seeks.hpp"
+#include "runtime/guest/standard_input.hpp"
+
+namespace troth::runtime {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileCall, function, path, error, source, bytes, stamp)
+
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* early_read =
+    "the program reads its standard input before it makes its driver, and the processes that run tasks "
+    "cannot "
+    "be given a pipe, a terminal, a file that has changed, or over 2 GiB; redirect it from a file, or read "
+    "it "
+    "later and pass the values as arguments";
+constexpr const char* late_read =
+    "a driver's tasks have its standard input only if that is an unchanged file of up to 2 GiB; read it in "
+    "main(), and pass the bytes as an argument";
+
+constinit bool is_repeating = false;
+constinit int keeper_socket = -1;
+constinit ProgramStart* program_start = nullptr;
+
+[[noreturn]] void refuse(const std::string& why) {
+  if (keeper_socket < 0) launch::tell_driver(launch::LinkWord::ended, why);
+  const std::string line =
+      json{{"type", "failed"}, {"error", why}}.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+  if (keeper_socket >= 0) TEMP_FAILURE_RETRY(send(keeper_socket, line.data(), line.size(), MSG_NOSIGNAL));
+  std::_Exit(1);
+}
+
+// It stands for an input that only the driver has. A read raises a signal before it returns, so no program
+// gets to act on what it has read.
+class Tripwire {
+ public:
+  void lay() {
+    struct sigaction action {};
+    action.sa_handler = on_read;
+    // Some kernels signal only a read from a full pipe. One byte fills a pipe of one page.
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0 || fcntl(ends[1], F_SETPIPE_SZ, PIPE_BUF) < 0 ||
+        write(ends[1], "\n", 1) != 1 || sigaction(SIGIO, &action, nullptr) != 0 ||
+        fcntl(ends[1], F_SETOWN, getpid()) != 0 || fcntl(ends[1], F_SETFL, O_ASYNC) != 0 ||
+        dup2(ends[0], STDIN_FILENO) < 0)
+      throw std::system_error(errno, std::generic_category(), "cannot watch the standard input");
+    feed_ = ends[1];
+    drain_ = ends[0];  // so that the pipe has a reader whatever the program closes, or that would signal too
+  }
+
+  void lift() const {
+    if (feed_ < 0) return;
+    if (int left = 0; ioctl(feed_, FIONREAD, &left) == 0 && left == 0) refuse(early_read);
+    fcntl(feed_, F_SETFL, 0);
+    for (const int end : {feed_, drain_}) close(end);
+    if (const auto own = std::signal(SIGIO, SIG_DFL); own != on_read) (void)std::signal(SIGIO, own);
+    withhold_standard_input(late_read);
+  }
+
+ private:
+  static void on_read(int /*signal*/) { refuse(early_read); }
+
+  int feed_ = -1;
+  int drain_ = -1;
+};
+
+constinit Tripwire tripwire;
+
+std::string stamp_of(std::string_view bytes) {
+  return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+json read_prologue() {
+  std::string bytes;
+  if (const char* const path = variable(launch::launch_variable)) {
+    const json launch = json::parse(read_whole_file(path));
+    keeper_socket = launch.at("control_fd");
+    if (!launch.at("inputs").contains(launch::prologue_input))
+      throw std::runtime_error("it is over 64 MiB, or the troth command is of another version");
+    bytes = read_whole_file(launch["inputs"][launch::prologue_input].get<std::string>());
+  } else {
+    fcntl(launch::driver_descriptor, F_SETFD, FD_CLOEXEC);
+    bytes = read_whole_file(path_of(launch::prologue_descriptor));
+    close(launch::prologue_descriptor);
+  }
+  const std::size_t head = stamp_of("").size();
+  if (bytes.size() < head || !bytes.starts_with(stamp_of(std::string_view(bytes).substr(head))))
+    throw std::runtime_error("it is damaged");
+  return json::from_cbor(std::string_view(bytes).substr(head));
+}
+
+// A job's record has only a plain name for the program, and only UTF-8.
+void take_words(std::span<char*> own, const std::vector<std::string>& drivers) {
+  if (own.size() != drivers.size()) throw std::runtime_error("it has another number of arguments");
+  std::ranges::transform(drivers, own.begin(), [](const std::string& word) { return strdup(word.c_str()); });
+  if (own.empty()) return;
+  program_invocation_name = own.front();
+  program_invocation_short_name = own.front() + (drivers.front().rfind('/') + 1);
+}
+
+void repeat(std::span<char*> words) try {
+  is_repeating = true;
+  unsetenv(launch::driven_variable);  // NOLINT(concurrency-mt-unsafe)
+  const json prologue = read_prologue();
+  take_words(words, prologue.at("words"));
+  if (prologue.at("withholds_input")) tripwire.lay();
+  repeat_file_calls(prologue.at("calls"), refuse);
+} catch (const std::exception& problem) {
+  refuse(fmt::format("cannot repeat what the program did before it made its driver: {}", problem.what()));
+}
+
+void record(std::span<char*> words) {
+  std::error_code removed;
+  program_start = new ProgramStart{.words = {words.begin(), words.end()},
+                                   .variables = variables_now(),
+                                   .folder = std::filesystem::current_path(removed),
+                                   .input_kind = standard_input_kind(),
+                                   .input_place = lseek(STDIN_FILENO, 0, SEEK_CUR)};
+  fstat(STDIN_FILENO, &program_start->input);
+  if (variable(launch::launch_variable) == nullptr) record_file_calls();
+}
+
+// The C library gives these to every constructor. Only a program that has a driver links this one.
+[[gnu::constructor(103)]] void begin_prologue(int argc, char** argv) {
+  const int before = errno;
+  (variable(launch::driven_variable) != nullptr ? repeat : record)({argv, argv + argc});
+  errno = before;
+}
+
+}  // namespace
+
+bool runs_drivers_tasks() { return is_repeating; }
+
+Prologue end_prologue() {
+  std::vector<FileCall> calls = end_file_calls();
+  tripwire.lift();
+  return {is_repeating ? ProgramStart{} : std::move(*program_start), std::move(calls)};
+}
+
+std::string write_prologue(const Prologue& prologue, bool withholds_input) {
+  std::string bytes;
+  json::to_cbor(
+      {{"words", prologue.start.words}, {"withholds_input", withholds_input}, {"calls", prologue.calls}},
+      bytes);
+  return stamp_of(bytes) + bytes;
+}
+
+}  // namespace troth::runtime

@@ -1,0 +1,11 @@
+add_executable(early_reader early_reader.cpp)
+add_executable(ender ender.cpp)
+foreach(program IN ITEMS early_reader ender)
+  target_link_libraries(${program} PRIVATE troth::troth)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
+
+foreach(suite IN ITEMS Prologue Languages Ending Drive)
+  troth_cluster_test(driver_process_${suite} -m unittest -v test_process.${suite}Test)
+endforeach()
+troth_test(key_change_test UNSANITIZED SOURCES key_change_test.cpp LIBRARIES troth_control)
