@@ -1,6 +1,7 @@
 #include "bem/options.hpp"
 
 #include <cmath>
+#include <filesystem>
 #include <regex>
 
 #include "arguments.hpp"
@@ -118,7 +119,9 @@ std::vector<Answers*> answers_for(Options& options, std::string_view name) {
   for (const auto& [file, answers] : {std::pair(&options.surface_file, &options.reading.answers),
                                       {&options.right_hand_side_file, &options.right_hand_side_answers},
                                       {&options.receivers_file, &options.receivers_reading.answers}}) {
-    if (!file->empty() && *file == name) found.push_back(answers);
+    if (!file->empty() &&
+        std::filesystem::path(*file).lexically_normal() == std::filesystem::path(name).lexically_normal())
+      found.push_back(answers);
   }
   return found;
 }

@@ -1,5 +1,7 @@
 # Free text is never interpreted
 
+The rule below was [narrowed later](../bugs/tables-dropped-headers.md): text is searched for the words that a header may have.
+
 This replaces the choice in [remarks in any language](remarks-in-any-language.md). The reader that lost is in 6777516b, as `apps/bem/input/{remarks,statements,tokens,unread}.cpp` and `apps/bem/lexicon`.
 
 ## The problem

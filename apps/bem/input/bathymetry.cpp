@@ -104,8 +104,10 @@ void Bathymetry::take_name(int axis, const Line& name, const Meaning& meaning) {
   Unit& unit = axis == 2 ? reading_.height_units : reading_.units;
   if (meaning.units.size() > 1 || (unit.stated() && unit != meaning.units[0]) ||
       (axis == 2 && meaning.units[0].is_degrees())) {
-    source_.fail(name.number, "the unit of the column {} contradicts another; say which is right with {}",
-                 quote(name.text), axis == 2 ? "--height-units" : "--units");
+    source_.fail(name.number, "the unit of the column {} contradicts another; {}", quote(name.text),
+                 !is_surface() ? "mend the header"
+                 : axis == 2   ? "say which is right with --height-units"
+                               : "say which is right with --units");
   }
   unit = meaning.units[0];
   if (axis != 2) plan_name_ = name;
@@ -115,8 +117,20 @@ bool Bathymetry::states_sign() const {
   return says_depth_ || says_height_ || reading_.vertical != Vertical::unstated;
 }
 
-bool Bathymetry::is_fully_stated() const {
-  return reading_.units.stated() && reading_.height_units.stated() && states_sign();
+Convention Bathymetry::convention(const std::vector<Point>& points) const {
+  const Frame usual = is_surface() ? Frame{metres, metres} : *surface_;
+  const bool is_never_positive =
+      std::ranges::none_of(points, [](const Point& point) { return point[2] > 0; });
+  return {.plan = reading_.units.stated() ? reading_.units : usual.plan,
+          .height = reading_.height_units.stated() ? reading_.height_units : usual.height,
+          .is_depth = !states_sign()                            ? usual.is_depth
+                      : reading_.vertical == Vertical::unstated ? says_depth_ && !is_never_positive
+                                                                : reading_.vertical == Vertical::depth,
+          .is_never_positive = is_never_positive,
+          .states_plan = reading_.units.stated(),
+          .states_height = reading_.height_units.stated(),
+          .states_sign = states_sign(),
+          .is_surface = is_surface()};
 }
 
 // Degrees are saved under the names of eastings and northings too. As metres, they would be a cliff, or a
@@ -177,8 +191,8 @@ void Bathymetry::project(std::vector<Point>& points, std::size_t line) const {
   const Eigen::AlignedBox2d plan = plan_of(points);
   if (!on_globe(plan)) {
     source_.fail(line,
-                 "x and y are outside the range of longitude and latitude; if latitude comes first, give "
-                 "--columns 2,1,3");
+                 "x and y are outside the range of longitude and latitude; if a table has latitude "
+                 "first, name its columns so, or give --columns 2,1,3");
   }
   if (plan.sizes().maxCoeff() > widest_degrees) {
     source_.fail(line, "the area spans {:g} degrees and the limit is {:g}; project it to metres first",
@@ -279,10 +293,10 @@ bool Bathymetry::is_depth(const std::vector<Point>& points) const {
   // Depths that are all negative are heights by another name. A few are a shore that dries.
   if (above == 0 || !says_depth_) return false;
   if (above > 4 * below) return true;
-  source_.fail(height_name_.number,
-               "{} speaks of depth, and {} values are positive and {} negative; say which way is positive "
-               "with --vertical depth or --vertical height",
-               quote(height_name_.text), above, below);
+  source_.fail(height_name_.number, "{} speaks of depth, and {} values are positive and {} negative; {}",
+               quote(height_name_.text), above, below,
+               is_surface() ? "say which way is positive with --vertical depth or --vertical height"
+                            : "name the column z (positive up) or z (positive down)");
 }
 
 void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<std::uint32_t>& lines) {
@@ -309,8 +323,8 @@ void Bathymetry::convert(Mesh& mesh, std::size_t first_line, const std::vector<s
   }
 }
 
-void Bathymetry::check_order_like(const Frame& frame, const std::vector<Point>& points,
-                                  std::size_t line) const {
+void Bathymetry::check_order_like_surface(const std::vector<Point>& points, std::size_t line) const {
+  const Frame& frame = *surface_;
   const Eigen::Vector2d centre = plan_of(points).center();
   const double as_read = metres_from_middle(frame, centre);
   const double swapped = metres_from_middle(frame, centre.reverse());
@@ -321,7 +335,8 @@ void Bathymetry::check_order_like(const Frame& frame, const std::vector<Point>& 
   }
 }
 
-std::string Bathymetry::convert_like(const Frame& frame, std::vector<Point>& points, std::size_t line) const {
+std::string Bathymetry::convert_like_surface(std::vector<Point>& points, std::size_t line) const {
+  const Frame& frame = *surface_;
   Frame own{reading_.units.stated() ? reading_.units : frame.plan,
             reading_.height_units.stated() ? reading_.height_units : frame.height, frame.is_depth};
   const bool in_degrees = frame.plan.is_degrees();

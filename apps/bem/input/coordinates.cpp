@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "bem/input/free_text.hpp"
+#include "bem/input/further_columns.hpp"
 #include "bem/input/summary_rows.hpp"
 
 namespace bem {
@@ -70,10 +70,13 @@ Layout layout_by_names(const Source& source, const Table& table, std::string_vie
     }
     std::vector<std::string> quoted(names.size());
     std::ranges::transform(names, quoted.begin(), [](const std::string& name) { return quote(name); });
-    source.fail(table.header_line(),
-                "cannot tell which of the columns {} is {}; name it so, or give {} X,Y,Z with their numbers; "
-                "if this line is a title, give --skip-lines {}:{}",
-                fmt::join(quoted, ", "), "xyz"[axis], option, source.name, table.header_line());
+    source.fail(
+        table.header_line(),
+        "cannot tell which of the columns {} is {}; name it so, or give {} X,Y,Z with their numbers{}",
+        fmt::join(quoted, ", "), "xyz"[axis], option,
+        names_axes(names) ? ""
+                          : fmt::format("; if this line is a title, give --skip-lines {}:{}", source.name,
+                                        table.header_line()));
   }
   for (std::size_t axis = 0; axis < 3; ++axis) {
     if (candidates[axis].size() == 1) continue;
@@ -111,41 +114,67 @@ Layout find_layout(const Source& source, const Table& table, const Reading& read
   return layout_by_names(source, table, option);
 }
 
+// No option says which way x or y runs.
+void refuse_reversal(const Source& source, const Line& name, const Meaning& meaning) {
+  if (meaning.says_west_or_south || meaning.says_negative || meaning.positive != Vertical::unstated ||
+      factor_in(name.text.substr(0, 200)).find('-') != std::string::npos || name.text.starts_with("\u2212")) {
+    source.fail(
+        name.number,
+        "the column {} may count the other way, or from another origin; convert it, so that x grows to "
+        "the east and y to the north, and rename it",
+        quote(name.text));
+  }
+}
+
+// What the user has yet to give before the unknown words in a name may pass, or nothing if no option would
+// do.
+std::optional<std::string> missing_options(const Source& source, const Reading& reading, bool is_surface,
+                                           int axis, const Meaning& meaning) {
+  if (axis == 2) {
+    if (!is_surface) return std::nullopt;
+    return std::string(reading.height_units.stated() ? "" : " --height-units UNIT") +
+           (reading.vertical != Vertical::unstated ? "" : " --vertical depth|height");
+  }
+  if (!is_surface && meaning.units.empty()) return std::nullopt;
+  return (!is_surface || reading.units.stated() ? "" : " --units UNIT") +
+         (reading.answers.ignores_text || !reading.columns.empty()
+              ? ""
+              : fmt::format(" --ignore-text {}", source.name));
+}
+
 void take_names(const Source& source, const Table& table, const Layout& layout, const Reading& reading,
                 Bathymetry& bathymetry) {
   for (int axis = 0; axis < 3 && !are_placeholders(table.names()); ++axis) {
     const Line name{table.names()[layout[axis]], table.header_line()};
     Meaning meaning = meaning_of(name.text);
+    if (axis != 2) refuse_reversal(source, name, meaning);
     if (meaning.may_say_inches) meaning.unknown.emplace_back("in");
-    const bool settled = axis == 2 ? reading.height_units.stated() && reading.vertical != Vertical::unstated
-                                   : reading.units.stated();
-    if (!meaning.unknown.empty() && !settled) {
-      source.fail(
-          name.number,
-          "{} in the column {} is not understood, and may be a unit or a sign; convert the file, or give {}",
-          quote(meaning.unknown[0]), quote(name.text),
-          axis == 2 ? "--height-units and --vertical" : "--units");
+    const auto options = missing_options(source, reading, bathymetry.is_surface(), axis, meaning);
+    if (!meaning.unknown.empty() && options != "") {
+      source.fail(name.number,
+                  "{} in the column {} is not understood, and may be a unit or a sign; convert the file{}{}",
+                  quote(meaning.unknown[0]), quote(name.text),
+                  !options    ? " if it is, and rename the column"
+                  : axis == 2 ? ", or give"
+                              : ", or if it is no sign, give",
+                  options.value_or(""));
     }
     bathymetry.take_name(axis, name, meaning);
   }
 }
 
-// Row labels come first, have no name, and differ from one row to the next.
-bool holds_row_labels(Table rows, std::size_t column) {
-  if (column != 0 || !rows.names()[0].empty()) return false;
-  for (std::string_view last; rows.next_row(); last = rows.field(0)) {
-    if (!last.empty() && rows.field(0) == last) return false;
+// Those of the lines that the user skips above the data which are a header or a row of units.
+std::vector<Line> skipped_headers(const Source& source, const Answers& answers, std::size_t first_row) {
+  std::vector<Line> found;
+  Lines lines(source);
+  for (auto text = lines.next_of_any_kind(); text && lines.number() < first_row;
+       text = lines.next_of_any_kind()) {
+    if (!holds(answers.skipped, lines.number())) continue;
+    const Meaning meaning = words_meaning(*text);
+    if (meaning.axes.size() > 1 || (meaning.axes.empty() && meaning.unknown.empty()))
+      found.push_back({std::string(*text), lines.number()});
   }
-  return true;
-}
-
-void check_further_columns(const Source& source, const Answers& answers, const Table& table,
-                           const Layout& layout, std::string_view option) {
-  for (std::size_t column = 0; column < table.names().size(); ++column) {
-    if (std::ranges::count(layout, column) != 0 || holds_row_labels(table, column)) continue;
-    check_further_column(source, answers, {table.names()[column], table.header_line()},
-                         fmt::format("{} {},{},{}", option, layout[0] + 1, layout[1] + 1, layout[2] + 1));
-  }
+  return found;
 }
 
 }  // namespace
@@ -179,22 +208,27 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
     columns += fmt::format("{}{} from column {}", axis == 0 ? "" : ", ", "xyz"[axis], layout[axis] + 1);
     if (!table.names().empty()) columns += ' ' + quote(table.names()[layout[axis]]);
   }
-  check_text(source, reading.answers, table.titles(),
-             result.has_names && bathymetry.is_fully_stated() ? table.header_line() : 0, result.account);
-  if (reading.columns.empty()) check_further_columns(source, reading.answers, start, layout, columns_option);
+  Convention convention = bathymetry.convention(result.points);
+  convention.states_order = result.has_names || !reading.columns.empty();
+  convention.columns_option = columns_option;
+  check_nothing_is_dropped(source, reading.answers, skipped_headers(source, reading.answers, start.line()),
+                           convention);
+  check_text(source, reading.answers, table.titles(), convention, result.has_names ? table.header_line() : 0,
+             result.account);
+  check_further_columns(source, reading.answers, start, convention, !reading.columns.empty(), result.account);
   return result;
 }
 
 std::vector<Point> read_receivers(const Source& source, const Mesh& surface, std::string* account,
                                   const Reading& reading) {
-  Bathymetry bathymetry(source, {});
+  Bathymetry bathymetry(source, surface.frame);
   Coordinates rows = read_coordinates(source, reading, bathymetry, max_receivers, "--receiver-columns");
   const auto missing =
       std::ranges::find_if(rows.points, [](const Point& point) { return !std::isfinite(point[2]); });
   if (missing != rows.points.end()) source.fail(rows.lines[missing - rows.points.begin()], "z is missing");
   if (!rows.has_names && reading.columns.empty())
-    bathymetry.check_order_like(surface.frame, rows.points, rows.lines.front());
-  const std::string frame = bathymetry.convert_like(surface.frame, rows.points, rows.lines.front());
+    bathymetry.check_order_like_surface(rows.points, rows.lines.front());
+  const std::string frame = bathymetry.convert_like_surface(rows.points, rows.lines.front());
   if (account != nullptr)
     *account = fmt::format("{}: {} receivers\n  {}\n  {}\n", source.name, rows.points.size(),
                            fmt::join(rows.account, "\n  "), frame);

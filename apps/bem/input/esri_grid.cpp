@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <regex>
 #include <utility>
 
 #include "bem/input/bathymetry.hpp"
@@ -42,7 +43,7 @@ class GridReader {
     read_header();
     read_heights();
     mesh_.account = {fmt::format("an ESRI grid of {} by {}", columns_, rows_)};
-    check_text(source_, *answers_, text_, bathymetry_.is_fully_stated() ? first_header_line_ : 0,
+    check_text(source_, *answers_, text_, bathymetry_.convention(mesh_.points), first_header_line_,
                mesh_.account);
     bathymetry_.convert(mesh_, first_header_line_, point_lines_);
     for (std::size_t row = 0; row + 1 < rows_; ++row) {
@@ -76,9 +77,11 @@ class GridReader {
     line = line.substr(0, line.find_last_not_of(after_keyword) + 1);
     if (keyword.starts_with("nodata")) {
       keyword = "nodata_value";
-      // A number with text after it is no word.
-      const bool has_text = line.find_first_of("0123456789") != std::string_view::npos &&
-                            line.find_first_of(" \t,;(") != std::string_view::npos;
+      // A number with text after it is no word, though "-1.#QNAN" is.
+      const std::string word = lower_case(line);
+      const bool has_text =
+          word.find_first_of("0123456789") != std::string::npos &&
+          !std::regex_match(word.substr(0, 40), std::regex(R"([-+]?1[.,]#(qnan|snan|ind|inf)0*)"));
       if (!Numbers::resembles(line) && !has_text) no_data_word_ = lower_case(std::exchange(line, "nan"));
     }
     if (keyword.ends_with("centre")) keyword.replace(3, 6, "center");

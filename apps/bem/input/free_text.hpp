@@ -1,18 +1,51 @@
-// Titles, comments and further columns may state a unit, a factor, a sign or an order in any words. So they
-// are never interpreted, and only the user can pass them over. See journal/solver/free-text.md.
+// Titles, comments and further columns may state a unit, a factor, a sign or an order in any words. They are
+// never obeyed, and are searched only for the words that a header may have. See journal/solver/free-text.md.
 #pragma once
 
+#include "bem/input/names.hpp"
 #include "bem/input/records.hpp"
 
 namespace bem {
 
-// Fails unless the user ignores these lines. The exception is a title: the only line above `full_header`,
-// which is the line of a header whose units and sign are all stated, or 0. Adds what passes to `account`.
-void check_text(const Source& source, const Answers& answers, std::span<const Line> lines,
-                std::size_t full_header, std::vector<std::string>& account);
+// How a file's coordinates are read, and which of that its header or an option has stated.
+struct Convention {
+  Unit plan = metres;
+  Unit height = metres;
+  bool is_depth = false;
+  bool is_never_positive = false;  // Such heights may be called depths.
+  bool states_plan = false;
+  bool states_height = false;
+  bool states_sign = false;
+  bool states_order = true;
+  // The option for the order. Those for units and the sign are the surface's alone.
+  std::string_view columns_option = "--columns";
+  bool is_surface = true;
 
-// Likewise for a column that is not read. `option` accepts it too, unless it is empty.
-void check_further_column(const Source& source, const Answers& answers, const Line& name,
-                          std::string_view option);
+  [[nodiscard]] bool is_fully_stated() const { return states_plan && states_height && states_sign; }
+};
+
+// Whether `text` has a factor, or another unit or sign than the convention's.
+bool differs_from(const Convention& convention, std::string_view text);
+
+// Fails if a line names an order, a unit or a sign that would be left to a default, whatever the user
+// ignores.
+void check_nothing_is_dropped(const Source& source, const Answers& answers, std::span<const Line> lines,
+                              const Convention& convention);
+
+// That, and the text as below. One title passes above `header_line` if the convention is fully stated, and
+// the title does not differ from it.
+void check_text(const Source& source, const Answers& answers, std::span<const Line> lines,
+                const Convention& convention, std::size_t header_line, std::vector<std::string>& account);
+
+// Fails unless the user ignores these lines, and then quotes them in `account`.
+void check_text(const Source& source, const Answers& answers, std::span<const Line> lines,
+                std::vector<std::string>& account);
+
+// Likewise for a column that is not read, unless it `is_harmless`. `option` accepts it too, if there is one.
+void check_further_column(const Source& source, const Answers& answers, const Line& name, bool is_harmless,
+                          std::string_view option, std::vector<std::string>& account);
+
+// As a rule does, and a spreadsheet's empty row or its "sep=;".
+bool says_nothing(std::string_view text);
 
 }  // namespace bem

@@ -38,7 +38,7 @@ class GmshReader {
   GmshReader(const Source& source, const Answers& answers)
       : source_(source), answers_(&answers), lines_(source, answers.skipped) {}
 
-  Mesh read() {
+  Mesh read(const Unit& units) {
     bool in_other = false;
     while (const auto line = lines_.next(in_other && binary_ ? nullptr : &text_)) {
       const std::string section = lower_case(trim(*line));
@@ -69,7 +69,15 @@ class GmshReader {
     mesh_.account = {fmt::format("a Gmsh mesh with {} nodes", mesh_.points.size()),
                      fmt::format("faces left out: {} repeated, {} between partitions; quadrangles split: {}",
                                  repeated_, walls_, quadrangles_)};
-    check_text(source_, *answers_, text_, 0, mesh_.account);
+    // A mesh has one unit, and no option for a sign.
+    const Unit& unit = units.stated() ? units : metres;
+    check_text(source_, *answers_, text_,
+               {.plan = unit,
+                .height = unit,
+                .states_plan = units.stated(),
+                .states_height = true,
+                .states_sign = true},
+               0, mesh_.account);
     check_triangles(source_, mesh_, triangle_lines_);
     return std::move(mesh_);
   }
@@ -337,6 +345,8 @@ class GmshReader {
 
 }  // namespace
 
-Mesh read_gmsh(const Source& source, const Answers& answers) { return GmshReader(source, answers).read(); }
+Mesh read_gmsh(const Source& source, const Answers& answers, const Unit& units) {
+  return GmshReader(source, answers).read(units);
+}
 
 }  // namespace bem

@@ -239,6 +239,13 @@ bool names_a_column(std::string_view name) {
          std::ranges::any_of(words_of(name), names_an_angle);
 }
 
+bool names_a_part(std::string_view text) {
+  return std::ranges::any_of(words_of(text), [](const std::string& word) {
+    const Role role = classify(word).role;
+    return role == Role::imaginary || role == Role::doubtful;
+  });
+}
+
 std::vector<LoadColumns> find_loads(const Source& source, const Table& table, const Mesh& mesh,
                                     const std::vector<std::string>& roles) {
   if (!roles.empty() && roles.size() != table.columns())

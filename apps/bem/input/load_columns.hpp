@@ -16,6 +16,9 @@ struct LoadColumns {
 // Whether a name makes a comment a header: it names a role, a position or an angle.
 bool names_a_column(std::string_view name);
 
+// Whether it speaks of an imaginary part or a phase.
+bool names_a_part(std::string_view text);
+
 // Whether these are the tags of the mesh's cells or points, in any order.
 bool are_tags(std::vector<double> numbers, const Mesh& mesh);
 

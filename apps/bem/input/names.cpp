@@ -20,13 +20,15 @@ constexpr std::string_view depth_words =
     " depth depths sounding soundings tiefe profondeur profundidad profundidade diepte dybde djup ";
 constexpr std::string_view angle_words =
     " lon long lng longitude longitudes lat latitude latitudes longitud latitud ";
+constexpr std::string_view west_or_south =
+    " w west westing westings westward s south southing southings southward ";
 constexpr std::string_view harmless_words =
     " above at below bed bottom cd center centre chart coord coordinate coordinates corrected data datum "
     "decimal "
     "dem dtm ed egm epsg etopo etrs final floor from gda gebco geoid grid in level local mean measured mhw "
     "mllw "
     "mlw msl n nad navd ngvd odn of osgb point pos position proj projected raw reduced ref rel relative sea "
-    "surface survey the to utm val value water wgs world zone ";
+    "hydrophone receiver rx sensor surface survey the to utm val value water wgs world zone ";
 
 constexpr std::string_view system_words =
     " ed epsg etrs gda grid local nad osgb projected the utm wgs world zone ";
@@ -88,6 +90,14 @@ std::vector<std::string> phrases_of(std::string_view text) {
            {" intl ft ", " ft "},
            {" deg e ", " deg east "},
            {" deg n ", " deg north "},
+           {" negative west ", " east "},
+           {" west negative ", " east "},
+           {" positive east ", " east "},
+           {" east positive ", " east "},
+           {" negative south ", " north "},
+           {" south negative ", " north "},
+           {" positive north ", " north "},
+           {" north positive ", " north "},
            {" downwards ", " down "},
            {" downward ", " down "},
            {" upwards ", " up "},
@@ -117,22 +127,6 @@ const UnitWords* find_unit(const std::string& word) {
   const auto* const unit =
       std::ranges::find_if(unit_words, [&](auto each) { return is_among(each.words, word); });
   return unit == unit_words.end() ? nullptr : unit;
-}
-
-// What makes a column's numbers other than its name and unit say.
-void find_scales(const std::string& text, Meaning& meaning) {
-  // A minus, a factor, the ticks that stand for feet or inches, a dash that may be a minus, or a level that
-  // is not the sea's.
-  static const std::regex scaled(
-      R"(^ *-|[(\[] *-(?!ve)[a-z]|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$)|/ *[0-9]|[ (]x ?[0-9]+ *[)\]]|)"
-      R"([(\[] *("+|'') *[)\]]|[^(\[,;:= ] +- +(up|down)(wards?)?\b|\b(up|down)(wards?)?[ =:]*-$|)"
-      R"((above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
-      std::regex::icase);
-  static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
-  std::smatch match;
-  if (std::regex_search(text, match, scaled) ||
-      (std::regex_search(text, match, multiple) && find_unit(lower_case(match.str(1))) != nullptr))
-    meaning.unknown.emplace(meaning.unknown.begin(), trim(match.str()));
 }
 
 // The word "in" is a unit unless it leads to one, or to a system of coordinates. "z_in_navd88" may do either.
@@ -187,7 +181,30 @@ std::vector<std::string> words_of(std::string_view text) {
   return words;
 }
 
+std::string factor_in(const std::string& text) {
+  // A minus, a factor, an offset, the ticks that stand for feet or inches, a dash that may be a minus, or a
+  // level that is not the sea's.
+  static const std::regex scaled(
+      R"(^ *-|[(\[] *-(?!ve)[a-z]|\*|^[^']*'[^']*$|[^0-9.](10+|0\.0*1|1e-?[0-9])([^0-9]|$)|/ *[0-9]|[ (]x ?[0-9]+ *[)\]]|)"
+      R"([(\[] *("+|'') *[)\]]|[^(\[,;:= ] +- +(up|down)(wards?)?\b|\b(up|down)(wards?)?[ =:]*-$|)"
+      R"(\+ *[0-9]|[ (\[]- ?[0-9][0-9.]* *([a-z]+ *)?([)\]]|$)|(above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
+      std::regex::icase);
+  static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
+  std::smatch match;
+  if (std::regex_search(text, match, scaled) ||
+      (std::regex_search(text, match, multiple) && find_unit(lower_case(match.str(1))) != nullptr))
+    return std::string(trim(match.str()));
+  return "";
+}
+
 Meaning meaning_of(std::string_view text) {
+  Meaning meaning = words_meaning(text);
+  if (std::string factor = factor_in(std::string(text.substr(0, 200))); !factor.empty())
+    meaning.unknown.insert(meaning.unknown.begin(), std::move(factor));
+  return meaning;
+}
+
+Meaning words_meaning(std::string_view text) {
   Meaning meaning;
   std::vector<std::string> words = phrases_of(text);
   if (!words.empty() && (words[0] == "e" || words[0] == "n"))
@@ -212,10 +229,14 @@ Meaning meaning_of(std::string_view text) {
     }
     meaning.says_height = meaning.says_height || word.starts_with("elev") || word.starts_with("height") ||
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
+    meaning.says_negative = meaning.says_negative || is_among(" negative negated minus ", word);
+    meaning.says_scaled = meaning.says_scaled || is_among(" scale scaled factor multiplier ", word);
+    // After a number it is the hemisphere of a zone.
+    meaning.says_west_or_south =
+        meaning.says_west_or_south || (is_among(west_or_south, word) && !parse_number(previous));
     previous = word;
   }
   meaning.may_say_inches = may_say_inches(text, words, meaning);
-  find_scales(std::string(text.substr(0, 200)), meaning);
   find_sign(words, meaning);
   return meaning;
 }

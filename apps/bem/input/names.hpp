@@ -25,9 +25,17 @@ struct Meaning {
   bool says_height = false;
   bool says_below = false;      // As in "below datum", which makes even an elevation a depth.
   bool may_say_inches = false;  // As the name "z (in)" does, and "z in m" does not.
+  bool says_negative = false;   // In a way that is not understood.
+  bool says_scaled = false;
+  bool says_west_or_south = false;
 };
 
+// A factor counts as an unknown word.
 Meaning meaning_of(std::string_view text);
+// The same, with no search for factors.
+Meaning words_meaning(std::string_view text);
+// The part of `text` that makes numbers other than their name and unit say, or "".
+std::string factor_in(const std::string& text);
 
 // The unit, if that is all that the text names.
 std::optional<Unit> parse_unit(std::string_view text);

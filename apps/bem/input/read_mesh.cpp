@@ -37,7 +37,7 @@ Mesh read_scaled_gmsh(const Source& source, const Reading& reading) {
         0,
         "a Gmsh mesh takes only a length for --units; the other ways to read a file are for grids and XYZ");
   }
-  Mesh mesh = read_gmsh(source, reading.answers);
+  Mesh mesh = read_gmsh(source, reading.answers, reading.units);
   const Unit& unit = reading.units.stated() ? reading.units : metres;
   for (Point& point : mesh.points) {
     for (double& coordinate : point) coordinate *= unit.metres;

@@ -30,7 +30,7 @@ inline bool is_marker(double height, double marker) {
 // Tells the three formats apart by their contents.
 Mesh read_mesh(const Source& source, const Reading& reading);
 
-Mesh read_gmsh(const Source& source, const Answers& answers = {});
+Mesh read_gmsh(const Source& source, const Answers& answers = {}, const Unit& units = {});
 Mesh read_esri_grid(const Source& source, const Reading& reading);
 Mesh read_xyz(const Source& source, const Reading& reading);
 

@@ -1,11 +1,13 @@
 #include "bem/input/right_hand_side.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <regex>
 
 #include "bem/input/free_text.hpp"
-#include "bem/input/load_columns.hpp"
+#include "bem/input/load_names.hpp"
 #include "bem/input/summary_rows.hpp"
 
 namespace bem {
@@ -54,20 +56,49 @@ bool holds_a_number(std::string_view cell) {
   return std::regex_search(cell.begin(), cell.end(), number);
 }
 
+bool has_numbers_before(const Table& table, std::size_t end) {
+  for (std::size_t column = 0; column < end; ++column) {
+    if (table.is_numeric(column) && !names_a_column(table.names()[column])) return true;
+  }
+  return false;
+}
+
 // Notes and names, under a header. A column with even one number in it is data, however damaged.
 void drop_text_columns(const Source& source, const Answers& answers, const Table& table, const Mesh& mesh,
-                       std::vector<LoadColumns>& loads) {
+                       std::vector<LoadColumns>& loads, std::vector<std::string>& account) {
+  const std::size_t count = loads.size();
   std::erase_if(loads, [&](const LoadColumns& load) {
-    if (load.imaginary || loads.size() == 1 || means_no_data(table.field(load.real)) ||
-        table.is_numeric(load.real))
-      return false;
-    for (Table rows = table; rows.next_row();) {
-      if (holds_a_number(rows.field(load.real))) return false;
+    if (load.imaginary || count == 1 || table.is_numeric(load.real)) return false;
+    bool is_empty = true;
+    bool repeats = false;
+    std::string_view last;
+    for (Table rows = table; rows.next_row(); last = rows.field(load.real)) {
+      const std::string_view cell = rows.field(load.real);
+      if (holds_a_number(cell)) return false;
+      is_empty = is_empty && cell.empty();
+      repeats = repeats || cell == last;
     }
+    // NaN or null throughout is a load that is missing.
+    if (!is_empty && means_no_data(table.field(load.real)) && !table.field(load.real).empty()) return false;
     check_order(source, table, load.real, mesh);
-    check_further_column(source, answers, {table.names()[load.real], table.header_line()}, "");
+    const std::string& name = table.names()[load.real];
+    const bool names_rows = !repeats && !has_numbers_before(table, load.real);
+    check_further_column(source, answers, {name, table.header_line()},
+                         (is_empty || names_rows) && is_plain_name(name), "", account);
     return true;
   });
+}
+
+// A header that does not fit its columns must not pass as text, or two parts would be two loads.
+void refuse_dropped_header(const Source& source, const Table& table) {
+  for (const Line& line : table.titles()) {
+    if (!names_a_part(line.text)) continue;
+    source.fail(
+        line.number,
+        "{} is not read, and names the parts of a load; give each column one name, or say what each is "
+        "with --rhs-columns",
+        quote(line.text));
+  }
 }
 
 void drop_first_row(Columns& columns) {
@@ -95,15 +126,27 @@ Columns mean_of_corners(const Columns& at_points, const Mesh& mesh) {
 
 Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::string>& roles,
                  const Answers& answers) {
-  Table table(source, answers, {.columns = roles.size()}, [](const std::vector<std::string>& names) {
-    return std::ranges::any_of(names,
-                               [](const std::string& name) { return !name.empty() && names_a_column(name); });
-  });
+  using Names = const std::vector<std::string>&;
+  Table table(
+      source, answers, {.columns = roles.size()},
+      [](Names names) {
+        return std::ranges::any_of(
+            names, [](const std::string& name) { return !name.empty() && names_a_column(name); });
+      },
+      [](Names names) { return std::ranges::all_of(names, is_plain_name); });
   std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
-  if (roles.empty() && !table.names().empty()) drop_text_columns(source, answers, table, mesh, loads);
+  std::vector<std::string> unread;
+  if (roles.empty() && !table.names().empty()) drop_text_columns(source, answers, table, mesh, loads, unread);
+  if (roles.empty() && table.names().empty() && table.columns() > 1) refuse_dropped_header(source, table);
+  check_load_names(source, table, loads, answers.ignores_text);
   if (loads.empty())
     source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
   Columns result{.count = loads.size(), .account = " from column"};
+  if (!table.names().empty()) {
+    result.unread.push_back(fmt::format("line {} taken for the header: {}", table.header_line(),
+                                        quote(fmt::format("{}", fmt::join(table.names(), ",")), 400)));
+  }
+  result.unread.insert(result.unread.end(), unread.begin(), unread.end());
   std::vector<std::size_t> used;
   for (const LoadColumns& load : loads) {
     result.account +=
@@ -158,7 +201,7 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
     });
   }
   if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads);
-  check_text(source, answers, table.titles(), 0, result.unread);
+  check_text(source, answers, table.titles(), result.unread);
   return result;
 }
 

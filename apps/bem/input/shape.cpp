@@ -26,7 +26,9 @@ struct Candidate {
   std::size_t faults = 0;  // Rows of another width, and cells of another kind than their column's.
   std::size_t digest = 0;  // Of the cells, as read.
   bool has_decimal_comma = false;
-  bool has_gap = false;  // Empty columns with no names, as runs of tabs give.
+  bool has_point = false;
+  bool has_long_number = false;  // Four digits together, which a file that groups thousands would not have.
+  bool has_gap = false;          // Empty columns with no names, as runs of tabs give.
 
   [[nodiscard]] auto flaws() const { return std::pair(unsplit_columns, faults); }
 };
@@ -51,7 +53,8 @@ class Trial {
     if (source_.bytes.size() > sample_bytes && !is_settled(found)) {
       for (Candidate& each : found) each = judge(each.shape, source_.bytes.size());
     }
-    std::erase_if(found, [&](const Candidate& each) { return lacks_its_comma(each); });
+    std::erase_if(found,
+                  [&](const Candidate& each) { return lacks_its_comma(each) && !may_be_grouped(each); });
     keep_the_soundest(found);
     // Tabs are blanks too, so both fit a table of tabs.
     const auto by = [](char separator) {
@@ -78,9 +81,13 @@ class Trial {
     return record.numbers(dialect) >= std::min<std::size_t>(needs_.least_numbers, 2);
   }
 
-  // A point groups thousands only beside decimal commas.
   [[nodiscard]] bool lacks_its_comma(const Candidate& each) const {
     return each.shape.dialect.decimal == ',' && !each.has_decimal_comma && answers_.dialect.decimal == 0;
+  }
+
+  // Whether every point may mark thousands, as in "1.125;2.250". Nobody who groups so separates by commas.
+  static bool may_be_grouped(const Candidate& each) {
+    return each.has_point && !each.has_long_number && each.faults == 0 && each.shape.dialect.separator != ',';
   }
 
   // One that lacks its comma so far may stay, but puts out no other.
@@ -195,6 +202,9 @@ class Trial {
     if (const auto value = result.shape.dialect.value(cell)) {
       ++tally.numbers;
       result.has_decimal_comma = result.has_decimal_comma || cell.find(',') != std::string_view::npos;
+      const bool has_point = cell.find('.') != std::string_view::npos;
+      result.has_point = result.has_point || has_point;
+      result.has_long_number = result.has_long_number || (!has_point && std::abs(value->real()) >= 1000);
       for (const double part : {value->real(), value->imag()})
         boost::hash_combine(result.digest, std::bit_cast<std::uint64_t>(part));
     } else if (!means_no_data(cell)) {

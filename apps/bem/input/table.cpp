@@ -6,7 +6,7 @@
 #include <locale>
 #include <utility>
 
-#include "bem/input/names.hpp"
+#include "bem/input/free_text.hpp"
 
 namespace bem {
 namespace {
@@ -32,14 +32,15 @@ bool holds_a_point(std::string_view text) {
   return run == 3;
 }
 
-// Joins a unit to the name before it, as in "Lat deg Depth (m below MSL)".
-std::vector<std::string> join_brackets(const std::vector<std::string_view>& words) {
+// Joins what a separator within brackets has parted, as in "Depth (m, MSL)". Between blanks it also joins a
+// unit to the name before it, as in "Lat deg".
+std::vector<std::string> join_brackets(const std::vector<std::string_view>& words, char separator) {
   std::vector<std::string> names;
   bool open = false;
   for (const std::string_view word : words) {
     const auto is_unit = [](std::string_view text) { return !text.empty() && is_unit_row_field(text); };
-    if (!names.empty() && (open || (is_unit(word) && !is_unit(names.back())))) {
-      (names.back() += ' ') += word;
+    if (!names.empty() && (open || (separator == ' ' && is_unit(word) && !is_unit(names.back())))) {
+      (names.back() += separator) += word;
     } else {
       names.emplace_back(word);
     }
@@ -51,7 +52,7 @@ std::vector<std::string> join_brackets(const std::vector<std::string_view>& word
 
 }  // namespace
 
-Table::Table(const Source& source, const Answers& answers, Needs needs, Test are_names)
+Table::Table(const Source& source, const Answers& answers, Needs needs, Test are_names, Test are_plain)
     : source_(source),
       answers_(&answers),
       shape_(find_shape(source, answers, needs)),
@@ -61,7 +62,7 @@ Table::Table(const Source& source, const Answers& answers, Needs needs, Test are
   std::vector<Record> points;
   while (ahead.next() && ahead->line < shape_.first_line) {
     const std::string text = ahead->is_comment ? comment_text(ahead->text) : std::string(ahead->text);
-    if (!text.empty())
+    if (!says_nothing(text))
       titles_.push_back({boost::replace_all_copy(text, no_break_space, " "), ahead->line, ahead->is_comment});
     if (ahead->is_comment) continue;
     // A load that lost a row would have the wrong length, but nothing would miss a point.
@@ -77,7 +78,7 @@ Table::Table(const Source& source, const Answers& answers, Needs needs, Test are
   const bool counts_rows =
       needs.least_numbers == 1 && first_.fields[0] == "1" && ahead.next() && ahead->fields[0] == "2";
   has_row_labels_ = counts_rows || (first_.text.starts_with('"') && !first_.text.ends_with('"'));
-  find_header(are_names);
+  find_header(are_names, are_plain);
   for (const Record& point : points) {
     if (point.line != header_line_) ask_about_lines(source, std::array{point.line}, point.text, "a title");
   }
@@ -118,9 +119,10 @@ std::vector<std::string> Table::split_names(const Line& line) const {
     Record record;
     std::vector<std::string_view>& fields = record.fields;
     split(spelling, separator, fields);
-    fields.resize(record.filled());
-    std::vector<std::string> names =
-        separator == ' ' ? join_brackets(fields) : std::vector<std::string>(fields.begin(), fields.end());
+    // A row of units may have none for the last columns.
+    const bool are_units = std::ranges::all_of(fields, is_unit_row_field);
+    fields.resize(std::max(record.filled(), are_units ? std::min(fields.size(), columns()) : 0));
+    std::vector<std::string> names = join_brackets(fields, separator);
     if (names.size() >= columns() && names.size() <= shape_.numeric.size()) return names;
     // R gives its row labels no name.
     if (labelled.empty() && names.size() + 1 == columns() && !line.is_comment && has_row_labels_) {
@@ -132,7 +134,13 @@ std::vector<std::string> Table::split_names(const Line& line) const {
 }
 
 // The header is the last line that fits, with the row of units below it if there is one.
-void Table::find_header(Test are_names) {
+void Table::find_header(Test are_names, Test are_plain) {
+  // numpy.savetxt writes a header as a comment, with the data's separator.
+  const auto is_text = [&](const Line& line, const std::vector<std::string>& names) {
+    const char separator = dialect().separator;
+    return are_plain == nullptr || !are_plain(names) ||
+           (columns() > 1 && separator != ' ' && line.text.find(separator) == std::string::npos);
+  };
   std::vector<std::string> units;
   std::size_t units_at = 0;
   bool adjacent = true;  // Only comments lie between this line and the data.
@@ -147,8 +155,9 @@ void Table::find_header(Test are_names) {
     const bool known = are_names(names);
     const bool by_blanks =
         line.text.find_first_of(",;|\t") == std::string::npos && dialect().separator != ' ';
-    const bool is_header = !names.empty() && (known || (adjacent && !line.is_comment && !by_blanks) ||
-                                              (adjacent && columns() == 1));
+    const bool is_header =
+        !names.empty() &&
+        (known || (adjacent && (line.is_comment ? !is_text(line, names) : !by_blanks || columns() == 1)));
     adjacent = adjacent && line.is_comment;
     if (!is_header || (line.is_comment && numbers != 0)) continue;
     const bool are_units =

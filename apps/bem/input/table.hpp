@@ -11,8 +11,8 @@ class Table {
   using Test = bool (*)(const std::vector<std::string>&);
 
   // A row of names is one that has a name for each column. A comment counts only if `are_names` accepts
-  // them. `answers` must outlive this.
-  Table(const Source& source, const Answers& answers, Needs needs, Test are_names);
+  // them, or if it is just above the data and `are_plain` does. `answers` must outlive this.
+  Table(const Source& source, const Answers& answers, Needs needs, Test are_names, Test are_plain = nullptr);
 
   [[nodiscard]] const Dialect& dialect() const { return shape_.dialect; }
   [[nodiscard]] std::size_t columns() const { return shape_.columns; }
@@ -42,7 +42,7 @@ class Table {
   [[nodiscard]] bool may_be_damaged_row(const Record& record) const;
   [[nodiscard]] bool has_used_numbers(const Record& record) const;
   [[nodiscard]] std::vector<std::string> split_names(const Line& line) const;
-  void find_header(Test are_names);
+  void find_header(Test are_names, Test are_plain);
   void check_row() const;
 
   Source source_;

@@ -1,5 +1,5 @@
 troth_test(bem_numerics_test SOURCES numerics_test.cpp triangle_test.cpp LIBRARIES bem_numerics UNSANITIZED)
-troth_test(bem_readers_test SOURCES readers_test.cpp free_text_test.cpp LIBRARIES bem_files GTest::gmock)
+troth_test(bem_readers_test SOURCES readers_test.cpp free_text_test.cpp tables_test.cpp LIBRARIES bem_files GTest::gmock)
 # The references in these tests are Eigen's, which takes minutes to optimise and little time to run.
 target_compile_options(bem_numerics_test PRIVATE -O1)
 
@@ -17,3 +17,4 @@ foreach(file solver trust)
 endforeach()
 troth_cluster_test(bem_faults -m unittest test_faults)
 troth_cluster_test(bem_served -m unittest test_served)
+troth_cluster_test(bem_advice -m unittest test_advice)

@@ -59,8 +59,8 @@ TEST(FreeText, ItIsQuotedWhereverItIsAndEitherOptionAcceptsIt) {
                                   {gmsh_head, gmsh_rest, 7},
                                   {gmsh, "", 14},
                                   {gmsh + "$Comments\n", "$EndComments\n", 15}};
-  for (const std::string text : {"Arvot on kerrottu sadalla", "Depth in feet", "North Ridge survey",
-                                 "0 means no data", "单位：英尺", "x-Achse Anzahl Punkte 2000"}) {
+  for (const std::string text : {"Arvot on kerrottu sadalla", "Tiefen in Fuss", "North Ridge survey",
+                                 "0 means no data", "单位：英寸", "x-Achse Anzahl Punkte 2000"}) {
     for (const auto& [before, after, line] : places) {
       const std::string file = fmt::format("{}# {}\n{}", before, text, after);
       EXPECT_THAT(verdict(file),
@@ -77,9 +77,11 @@ TEST(FreeText, ItNeedsNoMark) {
   for (const std::string& file : {survey("All in feet"), "All in feet\n" + grid, "All in feet\n" + gmsh,
                                   gmsh + "All in feet\n", gmsh + "$Comments\nAll in feet\n$EndComments\n"}) {
     EXPECT_THAT(verdict(file), HasSubstr("\"All in feet\" is not read")) << file;
-    EXPECT_EQ(verdict(file, ignoring), "read") << file;
+    EXPECT_THAT(verdict(file, ignoring), HasSubstr("--units UNIT")) << file;
+    const Unit heights = file.find("$Mesh") == std::string::npos ? metres : Unit{};
+    EXPECT_EQ(verdict(file, {metres, heights, {}, {}, {}, ignoring.answers}), "read") << file;
   }
-  EXPECT_THAT(verdict(gmsh + "$Units\nmm\n$EndUnits\n"), EndsWith("--skip-lines in:14-15"));
+  EXPECT_THAT(verdict(gmsh + "$Units\nmm\n$EndUnits\n"), HasSubstr("line 15: \"mm\" is not read"));
   EXPECT_THAT(verdict("NODATA_value 5 # land\n" + grid), HasSubstr("\"5 # land\" is not a plain number"));
   EXPECT_EQ(verdict(gmsh + "$NodeData\n1\n\"p\"\n$EndNodeData\n$Comments\n$EndComments\n"), "read");
   EXPECT_EQ(verdict(survey("#\n# =====\nx,y,z\n-------")), "read");
@@ -128,7 +130,8 @@ TEST(FreeText, OneTitlePassesIfTheUnitsAndTheSignAreStated) {
 
 TEST(FreeText, AFurtherColumnIsQuotedAndEitherOptionAcceptsIt) {
   for (const std::string tail : {",ft", ",0.01", ",calm"}) {
-    const std::string file = survey(full_header + ",Notes", tail);
+    const std::string header = tail == ",ft" ? full_header : "x,y,z";
+    const std::string file = survey(header + ",Notes", tail);
     EXPECT_THAT(verdict(file),
                 AllOf(HasSubstr("the column \"Notes\" is not read"), EndsWith("--columns 1,2,3")));
     EXPECT_EQ(points(file, ignoring), points(survey(full_header)));
@@ -146,7 +149,7 @@ TEST(FreeText, ReceiversAnswerForTheirOwn) {
   std::string account;
   read_receivers({"at", "Hydrophones\n" + full_header + "\n5,6,7\n"}, mesh, &account);
   EXPECT_THAT(account, HasSubstr("\"Hydrophones\""));
-  EXPECT_EQ(read_receivers({"at", "# in feet\nx,y,z,unit\n5,6,7,ft\n"}, mesh, &account, ignoring)[0],
+  EXPECT_EQ(read_receivers({"at", "# en pieds\nx,y,z,unit\n5,6,7,ft\n"}, mesh, &account, ignoring)[0],
             (Point{5, 6, 7}));
   EXPECT_THAT(account, HasSubstr("lines ignored as text: 1"));
 }
