@@ -74,7 +74,7 @@ TEST(Tables, BracketsAndRulesDoNotHideAHeader) {
 }
 
 TEST(Tables, ARowOfUnitsMayLeaveOutTheLastColumns) {
-  EXPECT_EQ(points(survey("n,x,y,depth,kind\n-,ft,ft,ft,", "{3},{0},{1},{2},mud")),
+  EXPECT_EQ(points(survey("id,x,y,depth,kind\n-,ft,ft,ft,", "{3},{0},{1},{2},mud")),
             points(survey("x,y,depth"), {feet, feet}));
 }
 
