@@ -12,7 +12,7 @@ module troth
   private
   public :: troth_handle, troth_any, troth_function, troth_register, troth_start, troth_finish, troth_call
   public :: troth_array, troth_move, troth_unread, troth_allocate, troth_get, troth_view, troth_promise, troth_set
-  public :: assignment(=), troth_release, troth_fail, troth_failed, troth_error
+  public :: assignment(=), troth_release, troth_fail, troth_failed, troth_error, troth_let_linger
 
   integer, parameter :: troth_any = -1
 
@@ -58,6 +58,10 @@ module troth
       character(kind=c_char) :: name(*)
       type(c_funptr), value :: function, bridge
       integer(c_int), value :: arguments
+    end function
+    integer(c_int) function c_let_linger(name) bind(c, name="troth_let_linger")
+      import
+      character(kind=c_char) :: name(*)
     end function
     integer(c_int) function c_start(argc, argv) bind(c, name="troth_start")
       import
@@ -179,6 +183,12 @@ contains
     integer, intent(in) :: arguments
     integer, intent(out), optional :: stat
     call check(c_register(trim(name)//c_null_char, c_funloc(function), int(arguments, c_int), c_funloc(bridge)) == 0, stat)
+  end subroutine
+
+  subroutine troth_let_linger(name, stat)
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    call check(c_let_linger(trim(name)//c_null_char) == 0, stat)
   end subroutine
 
   subroutine troth_start(stat)

@@ -35,6 +35,7 @@ typedef void troth_function(int count, const troth_handle* arguments, troth_hand
 
 /* Call these first in main(), before MPI_Init. In the processes that run tasks, troth_start never returns. */
 int troth_register(const char* name, troth_function* function, int arguments);
+int troth_let_linger(const char* name); /* see docs/programs/long-tasks.md */
 int troth_start(int argc, char** argv);
 /* Waits for every call, and ends the job. So does exit(0). */
 int troth_finish(void);

@@ -7,6 +7,7 @@
 #include "troth/future.hpp"
 #include "troth/hints.hpp"
 #include "troth/job.hpp"
+#include "troth/lingering.hpp"
 #include "troth/loops.hpp"
 #include "troth/mail.hpp"
 #include "troth/memo.hpp"

@@ -18,12 +18,14 @@
 namespace troth::launch {
 
 struct Lingerer {
-  std::uint64_t name = 0;    // of the task, which is the same in every attempt
+  std::uint64_t name = 0;    // of the task, which is usually the same in every attempt
   std::uint32_t worker = 0;  // within its domain
+  std::uint32_t kind = 0;
+  std::uint64_t call = 0;  // a hash of its arguments and inputs
 
   bool operator==(const Lingerer&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lingerer, name, worker)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Lingerer, name, worker, kind, call)
 
 struct Remnant {
   std::vector<Lingerer> running;

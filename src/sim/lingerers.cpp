@@ -2,6 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
+#include "runtime/domain/names.hpp"
+#include "troth/lingering.hpp"
+
 namespace troth::sim {
 namespace {
 
@@ -20,6 +25,14 @@ std::vector<std::uint64_t> running_in(const runtime::Domain& domain) {
 }
 
 }  // namespace
+
+Lingerers::Lingerers(const Settings& settings, Probes& probes)
+    : settings_(settings), probes_(probes), dice_(mix(settings.seed, 19)) {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    for (std::uint32_t kind = 0; kind < runtime::task_kinds().size(); ++kind) detail::let_linger(kind);
+  });
+}
 
 Instant Lingerers::take(Timeline& timeline, Machines machines, const Members& members,
                         const std::set<std::uint32_t>& lost) {

@@ -13,8 +13,8 @@ class Lingerers {
  public:
   using Machines = std::span<const std::unique_ptr<Machine>>;
 
-  Lingerers(const Settings& settings, Probes& probes)
-      : settings_(settings), probes_(probes), dice_(mix(settings.seed, 19)) {}
+  // It lets every function of every program linger.
+  Lingerers(const Settings& settings, Probes& probes);
 
   // For an attempt that is over. The machines that are `lost` stop at once. Returns when the next may begin.
   Instant take(Timeline& timeline, Machines machines, const Members& members,

@@ -1,4 +1,5 @@
 // Long tasks that outlast their attempt. The simulator itself checks that none runs twice at once.
+#include "runtime/task/worker.hpp"
 #include "scenario.hpp"
 
 namespace troth::sim {
@@ -11,10 +12,14 @@ constexpr std::size_t block_bytes = 32 << 10;
 
 int runs = 0;  // of the long task, in all attempts
 Word draws = 0;
+Instant last_end;  // of the long task
+
+Instant time_now() { return runtime::Worker::current()->domain().clock.now(); }
 
 void take_long() {
   ++runs;
   for (int step = 0; step < 50; ++step) spend(long_while / 50);
+  last_end = time_now();
 }
 
 Word plus(Word left, Word right) { return left + right; }
@@ -104,6 +109,26 @@ TEST(Lingering, ItsValueEntersNoStateWithOtherInputs) {
   EXPECT_GT(expect_runs(2, settings, program_of<fickle_input>(7, 5))[Probe::lingered_values], 0U);
 }
 
+// The simulator's own check goes by names.
+Block add_alone(const Block& input, Word more) {
+  if (runs != 0 && time_now() < last_end) return filled(block_bytes, 0);
+  return slowly_add(input, more);
+}
+
+// Its first run makes one promise more, so the long task has another name in the second.
+future<Word> renumbered_task(const Arguments&) {
+  const bool is_first = runs == 0;
+  if (is_first) (void)ready(Word{0});
+  return spawn<read_block>(spawn<add_alone>(pinned_to(is_first ? 0 : 4), filled(block_bytes, 3), Word{4}));
+}
+
+TEST(Lingering, TheSameCallWaitsUnderAnotherName) {
+  Settings settings = with_losses(1);
+  settings.checkpoint_interval = 10s;
+  settings.loss.at = 20ms;
+  expect_runs(2, settings, program_of<renumbered_task>(7, 3));
+}
+
 Word spawn_and_go_on(bool spawns_first) {
   if (spawns_first) spawn<plus>(Word{0}, Word{0});
   take_long();
@@ -153,7 +178,12 @@ task<Word> catcher(Arguments) {
   }
 }
 
-TEST(Lingering, AnErrorIsHandedOnToo) { expect_runs(1, with_losses(), program_of<catcher>(7, 2)); }
+// The end of its attempt may have been the cause.
+TEST(Lingering, AnErrorIsNotHandedOn) {
+  const Probes probes = expect_runs(2, with_losses(1), program_of<catcher>(7, 2));
+  EXPECT_EQ(probes[Probe::lingering_tasks], probes[Probe::runs]);
+  EXPECT_EQ(probes[Probe::lingered_values], 0U);
+}
 
 future<Word> between_letters(const Arguments&) {
   const future<Block> output = spawn<slowly_add>(pinned_to(0), receive<Word>("input"), Word{4});

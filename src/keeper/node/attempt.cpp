@@ -292,7 +292,6 @@ void Attempt::tell_of_lingerers() {
     if (!domain.process || !domain.started || share_.domains[local].lingerers.empty()) continue;
     const launch::LingererNews news = events_.lingerers->news(local, share_.identity);
     if (std::exchange(domain.news, news) == news) continue;
-    has_lent_memory_ = has_lent_memory_ || news.memory_bytes != 0;
     Json message = news;
     message["type"] = "lingerers";
     domain.process->send(message);
@@ -387,10 +386,6 @@ void Attempt::on_message(Domain& domain, const Json& message) {
     on_crashed(domain, message);
   } else if (type == "child_killed") {
     complain(verdict_on_child(message, machine_.groups.has_notice()));
-  } else if (type == "failed" && has_lent_memory_ && message.value("no_memory", false)) {
-    events_.lingerers->forbid();
-    complain({Trouble::exited, "the tasks that lingered from an earlier attempt left too little memory",
-              signalled});
   } else if (type == "failed") {
     const std::string error = message.at("error");
     const Trouble own = message.value("no_memory", false) ? Trouble::no_memory : Trouble::failed;

@@ -182,7 +182,6 @@ class Attempt {
   std::optional<RootExit> root_exit_;  // which then has the only process
   bool copying_ = false;
   std::map<std::string, Inquiry> inquiries_;  // by machine
-  bool has_lent_memory_ = false;              // to lingering tasks
   unsigned ticks_in_main_ = 0;                // before any domain of the attempt had started
   unsigned audits_ = 0;                       // under way
   Verdict held_;                              // until they are over

@@ -21,7 +21,6 @@ Lingerers::Lingerers(Machine& machine, Action on_news, const Action& on_answers)
       on_answers_(lifetime_.bind(on_answers)) {}
 
 void Lingerers::take(std::vector<Remains> all) {
-  if (is_forbidden_) return;
   for (Remains& remains : all) {
     const std::weak_ptr weak =
         processes_.emplace_back(std::make_shared<Process>(Process{std::move(remains)}));
@@ -106,7 +105,7 @@ void Lingerers::follow(const Order& order) {
   if (!std::exchange(processes_, {}).empty()) on_news_();
 }
 
-void Lingerers::tick(bool must_stop) {
+void Lingerers::tick() {
   for (const auto& process : std::list(processes_)) {
     const Duration age = ++process->ticks * tick_period;
     // A task may spin for a lock that a parked one holds, and nothing tells that from work.
@@ -114,14 +113,13 @@ void Lingerers::tick(bool must_stop) {
     if (may_spin) patience_beside_parked_ *= growth_of_patience;
     if (!process->remnant && age > patience_for_answer) {
       on_exit(process);
-    } else if (must_stop || may_spin || ++process->quiet_ticks * tick_period > patience_with_silence) {
+    } else if (may_spin || ++process->quiet_ticks * tick_period > patience_with_silence) {
       process->process->kill();
     }
   }
 }
 
-void Lingerers::forbid() {
-  is_forbidden_ = true;
+void Lingerers::stop() {
   for (const auto& process : processes_) process->process->kill();
 }
 

@@ -34,9 +34,9 @@ class Lingerers {
   // This machine is to work in it.
   void note_attempt(const Order& order) { last_ = {order.life_in_timeline(), order.attempt}; }
   void follow(const Order& order);
-  void tick(bool must_stop);
-  // Stops them, and takes no more.
-  void forbid();
+  void tick();
+  // Their values stay.
+  void stop();
 
   [[nodiscard]] std::vector<launch::Lingerer> list(std::size_t local) const;
   [[nodiscard]] launch::LingererNews news(std::size_t local, const std::string& identity) const;
@@ -78,7 +78,6 @@ class Lingerers {
   std::list<std::shared_ptr<Process>> processes_;  // that have yet to exit
   std::map<std::uint64_t, Task> tasks_;            // by name
   Duration patience_beside_parked_ = std::chrono::minutes(5);
-  bool is_forbidden_ = false;
 };
 
 }  // namespace troth::keeper

@@ -137,7 +137,8 @@ void Supervisor::begin(Job& job, Order order) {
   const auto slot = std::ranges::find(order.boots, machine_.self.boot);
   if (slot == order.boots.end()) return;
   const auto position = static_cast<std::size_t>(slot - order.boots.begin());
-  if (position < order.working) job.lingerers->note_attempt(order);
+  job.is_working = position < order.working;
+  if (job.is_working) job.lingerers->note_attempt(order);
   const auto address_of = [this](const std::string& name) { return tree_.presence_of(name).address; };
   job.share = std::make_unique<Attempt>(
       machine_, std::move(order), position, address_of,
@@ -145,6 +146,21 @@ void Supervisor::begin(Job& job, Order order) {
                       .on_checkpoint = [this] { send_tallies(true); },
                       .on_groups = std::bind_front(&JobGroups::on_requests, job.groups.get()),
                       .lingerers = job.lingerers.get()});
+  stop_displaced_lingerers();
+}
+
+// A job that is between attempts may lose this machine.
+void Supervisor::stop_displaced_lingerers() {
+  const auto works = [](const Job& job) {
+    return (job.share && job.is_working) || job.groups->attempt() != nullptr;
+  };
+  const Json* const leavers = tree_.find(departures_key);
+  if (std::ranges::none_of(std::views::values(jobs_), works) &&
+      (leavers == nullptr || !leavers->contains(machine_.self.name)))
+    return;
+  for (auto& [id, job] : jobs_) {
+    if (!works(job)) job.lingerers->stop();
+  }
 }
 
 // Within an attempt, only the spare of a lone machine changes.
@@ -164,6 +180,7 @@ void Supervisor::report_notice(Duration grace) {
 }
 
 void Supervisor::send_report() {
+  stop_displaced_lingerers();  // a group may have begun
   ++report_.serial;
   report_.damage = machine_.blobs.damage();
   report_.keeps_files = machine_.blobs.keeps_files();
@@ -190,15 +207,9 @@ void Supervisor::send_tallies(bool urgent) {
 }
 
 void Supervisor::tick() {
-  const auto works = [](const Job& job) {
-    return (job.share && !job.share->share().domains.empty()) || job.groups->attempt() != nullptr;
-  };
-  const Json* const leavers = tree_.find(departures_key);
-  // A job that is between attempts may lose this machine.
-  const bool is_taken = std::ranges::any_of(std::views::values(jobs_), works) ||
-                        (leavers != nullptr && leavers->contains(machine_.self.name));
+  stop_displaced_lingerers();
   for (auto& [id, job] : jobs_) {
-    job.lingerers->tick(is_taken && !works(job) && !job.share);
+    job.lingerers->tick();
     if (job.share) job.share->tick();
     job.groups->tick();
   }

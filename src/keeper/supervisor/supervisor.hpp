@@ -32,8 +32,9 @@ class Supervisor {
  private:
   struct Job {
     std::string token;
-    std::string identity;   // of the nodes that it last started here
-    std::string last_boot;  // in its order
+    std::string identity;     // of the nodes that it last started here
+    std::string last_boot;    // in its order
+    bool is_working = false;  // in its order, and not just a spare
     std::set<std::string> blobs;
     std::unique_ptr<Lingerers> lingerers;
     std::unique_ptr<Attempt> share;
@@ -47,6 +48,7 @@ class Supervisor {
   void retire(const std::string& id, const Checkpoint& restore);
   void begin(Job& job, Order order);
   void follow_spare(Job& job, Order order);
+  void stop_displaced_lingerers();
   void send_report();
   void send_tallies(bool urgent);
   void scrub();

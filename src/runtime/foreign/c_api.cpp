@@ -11,6 +11,7 @@
 #include "runtime/task/process_domain.hpp"
 #include "runtime/task/task_kinds.hpp"
 #include "troth/detail/driver_calls.hpp"
+#include "troth/lingering.hpp"
 #include "troth/task.hpp"
 
 namespace troth::foreign {
@@ -190,12 +191,16 @@ void invoke(detail::Invocation call) {
   held.array ? detail::finish_with(*held.array) : detail::finish_with(held.later);
 }
 
-Held make_task(const char* name, std::span<const troth_handle> arguments, detail::SourceLine where) {
-  if (!program().has_started) throw error("troth_start has not been called");
+const Function& function_named(const char* name) {
   const auto found = program().by_name.find(name);
   if (found == program().by_name.end())
     throw error(fmt::format("no function '{}' has been registered", name));
-  const Function& function = *found->second;
+  return *found->second;
+}
+
+Held make_task(const char* name, std::span<const troth_handle> arguments, detail::SourceLine where) {
+  if (!program().has_started) throw error("troth_start has not been called");
+  const Function& function = function_named(name);
   const int count = static_cast<int>(arguments.size());
   if (function.arguments != TROTH_ANY && function.arguments != count)
     throw error(fmt::format("{} takes {} arguments, not {}", name, function.arguments, count));
@@ -271,6 +276,11 @@ int troth_register(const char* name, troth_function* function, int arguments) {
   return troth_register_bridged(name, function, arguments,
                                 [](troth_function* code, int count, const troth_handle* given,
                                    troth_handle* result) { code(count, given, result); });
+}
+
+int troth_let_linger(const char* name) {
+  return guarded("troth_let_linger",
+                 [&] { detail::let_linger(function_named(given(name, "the name")).kind); });
 }
 
 int troth_start(int argc, char** argv) {

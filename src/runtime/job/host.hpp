@@ -159,10 +159,12 @@ class Host {
   virtual void save_failed(Epoch epoch, std::string_view error) = 0;
   // The answer to Housekeeper::salvage(). The part has no files if it failed.
   virtual void salvaged(Epoch epoch, const SavedPart& part) = 0;
-  // These two follow Housekeeper::linger(). The second stops a worker for good, wherever it is. It returns
-  // false if something of that worker's task might go on, or hinder its next run.
+  // These three follow Housekeeper::linger().
   virtual void lingering(const launch::Remnant& /*remnant*/) {}
+  // Stops a worker for good, wherever it is, or returns false.
   virtual bool park(std::uint32_t /*worker*/) { return false; }
+  // Whether the program has nothing but its workers that might go on, or hinder the next attempt.
+  virtual bool has_only_workers() { return true; }
   // In domain 0, once every domain has resumed from a checkpoint that had finished this many tasks.
   virtual void restored(std::uint64_t /*tasks*/) {}
   virtual void restore_failed(const std::string& file, std::string_view error) = 0;

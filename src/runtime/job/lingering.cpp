@@ -1,5 +1,7 @@
 #include "runtime/job/lingering.hpp"
 
+#include <ranges>
+
 #include "base/plant.hpp"
 #include "runtime/promise/copy_cache.hpp"
 #include "runtime/store/evictor.hpp"
@@ -16,8 +18,8 @@ constexpr std::size_t memory_steps = 128;  // of the budget, in which the keeper
 bool may_linger(const Bookmark& mark) {
   const Task& task = *mark.task;
   const auto is_promise = [](const Handle& handle) { return handle.role >= Role::promise; };
-  return task.coroutine == nullptr && task.spec.kind > receive_kind && !always_forwards(task.spec.kind) &&
-         (task.spec.flags & (TaskSpec::unsure | TaskSpec::scoped)) == 0 &&
+  return is_let_linger(task.spec.kind) && task.coroutine == nullptr && task.spec.kind > receive_kind &&
+         !always_forwards(task.spec.kind) && (task.spec.flags & (TaskSpec::unsure | TaskSpec::scoped)) == 0 &&
          ((mark.done.effects == 0 && std::ranges::none_of(task.arguments->handles(), is_promise)) ||
           planted<"lingerer-with-effects">);
 }
@@ -53,8 +55,9 @@ void Lingering::tend(Instant now) {
   if (!told_) {
     if (std::ranges::count(has_stopped_, false) == 0) return tell();
     if (now < parks_at_ || !is_still()) return;
-    for (std::uint32_t worker = 0; worker < has_stopped_.size(); ++worker) keep(worker, now);
-    if (!kept_.empty() && park_others()) shed_memory();
+    Fingerprinter fingerprinter;
+    for (std::uint32_t worker = 0; worker < has_stopped_.size(); ++worker) keep(worker, now, fingerprinter);
+    if (!kept_.empty() && stop_all_else()) shed_memory();
     return tell();
   }
   // The tasks that are held will never run, and a lingerer must not wait behind them.
@@ -63,24 +66,32 @@ void Lingering::tend(Instant now) {
       domain_.budget.give_back(held->reserved_bytes);
   }
   const auto is_concluded = [&](Kept& kept) { return conclude(kept, now); };
-  if (std::erase_if(kept_, is_concluded) != 0 && !kept_.empty()) park_others();
+  std::erase_if(kept_, is_concluded);
+  // One that has been given up half way must stop as well.
+  if (!kept_.empty() && std::ranges::any_of(std::views::iota(0U, domain_.scheduler.workers()),
+                                            std::bind_front(&Lingering::must_park, this)))
+    stop_all_else();
   tell();
 }
 
-void Lingering::keep(std::uint32_t worker, Instant now) {
+void Lingering::keep(std::uint32_t worker, Instant now, Fingerprinter& fingerprinter) {
   WorkerState& thread = domain_.scheduler.threads()[worker];
   Bookmark& mark = thread.bookmark;
   const auto visit = [&] {
     if (!may_linger(mark) || thread.awaits_keeper.load()) return;
     Task& task = *mark.task;
     const Fingerprint fingerprint =
-        fingerprint_of(task.spec, *SavedSegment(context_, mark).task().arguments, task.inputs());
+        fingerprinter.of(task.spec, *SavedSegment(context_, mark).task().arguments, task.inputs());
     // A value at that address is never evicted.
     Cell& result = context_.new_cell(root_address, false);
     ThreadContext::retain(result);
     result.producer = &task;
     std::atomic_ref(task.result).store(&result, std::memory_order_release);
-    kept_.push_back({{task.spec.name, worker}, fingerprint, &result, mark.steps.load(relaxed), now});
+    kept_.push_back({{task.spec.name, worker, task.spec.kind, fingerprint.front()},
+                     fingerprint,
+                     &result,
+                     mark.steps.load(relaxed),
+                     now});
   };
   mark.lock.try_visit([&] { domain_.signals.fence_all_threads(); }, visit);
 }
@@ -97,7 +108,7 @@ bool Lingering::conclude(Kept& kept, Instant now) {
   if (!has_ended) return has_stopped_[kept.task.worker];
   Parcel& value = *kept.result->value;
   try {
-    if (value.handle_count == 0 && value.maker == kept.task.name) {
+    if (!value.failed && value.handle_count == 0 && value.maker == kept.task.name) {
       write_lingered(domain_, kept.task.name, kept.fingerprint, value);
       remnant_.ended.push_back(kept.task);
     }
@@ -110,17 +121,20 @@ bool Lingering::conclude(Kept& kept, Instant now) {
   return true;
 }
 
-// If that cannot be done, nothing is kept.
-bool Lingering::park_others() {
-  for (std::uint32_t worker = 0; worker < has_stopped_.size(); ++worker) {
-    const auto is_its = [worker](const Kept& kept) { return kept.task.worker == worker; };
-    if (has_stopped_[worker] || std::ranges::any_of(kept_, is_its)) continue;
+bool Lingering::must_park(std::uint32_t worker) const {
+  return !has_stopped_[worker] &&
+         std::ranges::none_of(kept_, [worker](const Kept& kept) { return kept.task.worker == worker; });
+}
+
+bool Lingering::stop_all_else() {
+  bool is_stopped = true;
+  for (std::uint32_t worker = 0; is_stopped && worker < has_stopped_.size(); ++worker) {
+    if (!must_park(worker)) continue;
     remnant_.has_parked = has_stopped_[worker] = true;
-    if (planted<"other-task-not-parked"> || host_.park(worker)) continue;
-    kept_.clear();
-    return false;
+    is_stopped = planted<"other-task-not-parked"> || host_.park(worker);
   }
-  return true;
+  if (!is_stopped || !host_.has_only_workers()) kept_.clear();
+  return !kept_.empty();
 }
 
 void Lingering::shed_memory() {

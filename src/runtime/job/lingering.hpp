@@ -1,11 +1,13 @@
 // Lets a domain's long tasks end although its attempt is over. task/lingerers.hpp has how a later one takes
 // their values.
 //
-// The domain is sealed and paused, and keeps house no more. A running task *lingers* if it is plain, has had
-// no effect, holds no promise and returns no future. Its result becomes a cell of our own, and otherwise it
-// ends as it would have. Every other worker must sleep or be *parked* before the keeper hears of any
-// lingerer, since the next attempt runs its task again. Whatever goes wrong, the keeper is told that nothing
-// runs.
+// The domain is sealed and paused, and keeps house no more. A running task *lingers* if the program has let
+// its function, and it has had no effect and holds no promise. Its result becomes a cell of our own, and
+// otherwise it ends as it would have. An error does not count, since the end of its attempt may be the cause.
+//
+// Before the keeper hears of any lingerer, stop_all_else() sees to it that nothing else goes on in the
+// domain's processes, since the next attempt does that again. Whatever goes wrong, the keeper is told that
+// nothing runs.
 #pragma once
 
 #include "runtime/job/conductor.hpp"
@@ -37,10 +39,12 @@ class Lingering {
     return domain_.scheduler.threads()[kept.task.worker];
   }
   [[nodiscard]] bool is_still() const;
-  void keep(std::uint32_t worker, Instant now);
+  void keep(std::uint32_t worker, Instant now, Fingerprinter& fingerprinter);
   // Returns whether it is to be kept no longer.
   bool conclude(Kept& kept, Instant now);
-  bool park_others();
+  [[nodiscard]] bool must_park(std::uint32_t worker) const;
+  // If that cannot be done, nothing is kept.
+  bool stop_all_else();
   void shed_memory();
   void tell();
 

@@ -246,7 +246,8 @@ void run_domain(const launch::Launch& launch, const Attempt& attempt, const Proc
   std::unique_ptr<LibraryCensus> libraries;
   if (launch.control_fd >= 0) {
     leave_notice_to_keeper(processes.files.indivisible() >= 0);
-    if (attempt.checkpoints) allow_parking();
+    // The next main() could not get a port or a device that this one has left open.
+    if (attempt.checkpoints && is_any_let_linger() && processes.files.indivisible() < 0) allow_parking();
     watch_libraries();  // what is loaded by now is part of the domain's identity
     libraries = std::make_unique<LibraryCensus>(
         fmt::format("{} in attempt {}", launch.domains.at(launch.domain).machine, launch.attempt));

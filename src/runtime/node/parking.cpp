@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <set>
 
 #include "runtime/inspect/task_watch.hpp"
 #include "runtime/task/worker.hpp"
@@ -16,6 +17,8 @@ namespace {
 constexpr std::chrono::seconds patience{2};
 constexpr std::chrono::microseconds nap{100};
 constexpr std::chrono::milliseconds first_wait_for_locks{4};
+
+constinit bool is_allowed = false;
 
 int parking_signal() { return SIGRTMAX - 3; }
 
@@ -58,8 +61,10 @@ void allow_parking() {
   action.sa_handler = park;
   action.sa_flags = SA_RESTART;
   sigfillset(&action.sa_mask);
-  sigaction(parking_signal(), &action, nullptr);
+  is_allowed = sigaction(parking_signal(), &action, nullptr) == 0;
 }
+
+bool is_parking_allowed() { return is_allowed; }
 
 bool park_worker(Domain& domain, std::uint32_t worker) {
   WorkerState& thread = domain.scheduler.threads()[worker];
@@ -75,10 +80,20 @@ bool park_worker(Domain& domain, std::uint32_t worker) {
     }
     // It may have stopped inside the runtime, with a lock. It then goes on, and is stopped again.
     const std::future<void> trial = std::async(std::launch::async, take_shared_locks, std::ref(domain));
-    if (trial.wait_for(wait) == std::future_status::ready) break;
+    if (trial.wait_for(wait) == std::future_status::ready) return true;
     thread.is_parked.store(false);
   }
-  return !TaskWatch::has_helpers(domain) && !has_file_lock(id);
+}
+
+bool has_only_workers(const Domain& domain) {
+  std::set<int> seen;
+  for (const WorkerState& worker : domain.scheduler.worker_threads()) {
+    const int id = worker.thread_id.load();
+    if (seen.contains(id)) continue;
+    if (has_file_lock(id)) return false;
+    for (const int beside : threads_beside(folder_of_thread(id))) seen.insert(beside);
+  }
+  return !TaskWatch::has_helpers(domain);
 }
 
 }  // namespace troth::runtime

@@ -5,11 +5,15 @@
 
 namespace troth::runtime {
 
-// Before the nodes are forked. It takes a real-time signal, unless the program has.
+// Before the nodes are forked. It takes a real-time signal. Without that, no task may linger.
 void allow_parking();
+[[nodiscard]] bool is_parking_allowed();
 
-// As Host::park(). Nothing tells whose a thread, a child process or a lock on a file is, so any of them is a
-// reason to refuse.
+// As Host::park().
 [[nodiscard]] bool park_worker(Domain& domain, std::uint32_t worker);
+
+// As in Host. Nothing tells whose a thread, a child process or a lock on a file is, so any of them in any
+// node is a reason to refuse.
+[[nodiscard]] bool has_only_workers(const Domain& domain);
 
 }  // namespace troth::runtime

@@ -182,6 +182,7 @@ void ProcessHost::obey(const nlohmann::json& order) {
   } else if (type == "salvage") {
     threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.salvage(order.at("epoch")); });
   } else if (type == "linger") {
+    if (!is_parking_allowed()) return lingering({});
     if (desk_) desk_->stop();
     threads_->with_housekeeper([&](Housekeeper& housekeeper) { housekeeper.linger(); });
     dup2(STDIN_FILENO, launch_.listener_fd);  // the next attempt may need its port
@@ -424,6 +425,8 @@ void ProcessHost::lingering(const launch::Remnant& remnant) {
 }
 
 bool ProcessHost::park(std::uint32_t worker) { return park_worker(domain_, worker); }
+
+bool ProcessHost::has_only_workers() { return runtime::has_only_workers(domain_); }
 
 void ProcessHost::restored(std::uint64_t tasks) {
   if (has_keeper()) tell({{"type", "restored"}, {"tasks", tasks}});

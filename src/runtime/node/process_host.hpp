@@ -58,6 +58,7 @@ class ProcessHost final : public Host {
   void salvaged(Epoch epoch, const SavedPart& part) override;
   void lingering(const launch::Remnant& remnant) override;
   bool park(std::uint32_t worker) override;
+  bool has_only_workers() override;
   void save_failed(Epoch epoch, std::string_view error) override;
   void restored(std::uint64_t tasks) override;
   void restore_failed(const std::string& file, std::string_view error) override;

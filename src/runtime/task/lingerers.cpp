@@ -3,6 +3,7 @@
 #include "base/plant.hpp"
 #include "runtime/store/record_file.hpp"
 #include "runtime/task/cut.hpp"
+#include "runtime/task/task_kinds.hpp"
 #include "runtime/task/worker.hpp"
 
 namespace troth::runtime {
@@ -14,7 +15,7 @@ struct Seat final : Errand {
   std::uint64_t name = 0;
   SpinLock lock;  // orders the next two
   std::atomic<bool> is_awaited{true};
-  Task* held = nullptr;
+  SharedVector<Task*> held;
   SharedVector<char> file;  // of its value; it never changes once that is no longer awaited
   std::atomic<Epoch> taken_in{0};
 };
@@ -30,30 +31,71 @@ Seat* find_seat(const Domain& domain, std::uint64_t name) {
   return seat != seats_of(domain).end() && seat->name == name ? &*seat : nullptr;
 }
 
-// A machine that was given up may have a second lingerer of that name.
-std::optional<DomainIndex> domain_of_lingerer(const Domain& domain, std::uint64_t name) {
-  const auto found = std::ranges::equal_range(domain.attempt.lingerers, name, {}, &Attempt::Lingerer::name);
-  if (found.empty()) return std::nullopt;
-  return find_seat(domain, name) != nullptr ? domain.index : found.front().domain;
+// A machine that was given up may have a second lingerer that `fits`, so this domain's own comes first.
+const Attempt::Lingerer* find_lingerer(const Domain& domain, const auto& candidates, const auto& fits) {
+  const Attempt::Lingerer* found = nullptr;
+  for (const Attempt::Lingerer& each : candidates) {
+    if (fits(each) && (found == nullptr || each.domain == domain.index)) found = &each;
+  }
+  return found;
 }
 
-void add_parcel(XXH3_state_t& hash, Parcel& parcel) {
-  const auto add_bytes = [&](const void* data, std::uint64_t size) {
-    XXH3_128bits_update(&hash, &size, sizeof size);
-    XXH3_128bits_update(&hash, data, size);
-  };
-  std::vector<std::uint8_t> roles;
-  for (const Handle& handle : parcel.handles())
-    roles.push_back(handle.cell != nullptr ? static_cast<std::uint8_t>(handle.role) : empty_handle);
-  add_bytes(roles.data(), roles.size());
-  add_bytes(&parcel.buffer_count, sizeof parcel.buffer_count);
-  add_bytes(parcel.body, parcel.body_bytes);
-  for (const Slice& slice : parcel.buffers()) add_bytes(slice.data, slice.size);
+const Attempt::Lingerer* lingerer_named(const Domain& domain, std::uint64_t name) {
+  return find_lingerer(domain,
+                       std::ranges::equal_range(domain.attempt.lingerers, name, {}, &Attempt::Lingerer::name),
+                       [](const Attempt::Lingerer&) { return true; });
+}
+
+// The one whose rerun the task is. Requires: its inputs are pinned.
+const Attempt::Lingerer* lingerer_of(const Domain& domain, Task& task) {
+  if (const Attempt::Lingerer* const named = lingerer_named(domain, task.spec.name)) return named;
+  if (!is_let_linger(task.spec.kind) || (task.spec.flags & TaskSpec::group) != 0 ||
+      planted<"lingerer-known-only-by-name">)
+    return nullptr;
+  std::optional<Fingerprint> own;
+  return find_lingerer(domain, domain.attempt.lingerers, [&](const Attempt::Lingerer& each) {
+    if (each.kind != task.spec.kind) return false;
+    if (!own) own = Fingerprinter().of(task.spec, *task.arguments, task.inputs());
+    return each.call == own->front();
+  });
+}
+
+void steer(Task& task, const Attempt::Lingerer& lingerer) {
+  if (task.spec.kind <= receive_kind || (task.spec.flags & TaskSpec::group) != 0) return;
+  if (std::exchange(task.start_domain, lingerer.domain) != lingerer.domain) task.node = any_node;
+  task.spec.flags |= TaskSpec::pinned;
+  task.spec.make_prompt();
+}
+
+Fingerprint hash_of_bytes(Bytes bytes) {
+  const XXH128_hash_t digest = XXH3_128bits(bytes.data(), bytes.size());
+  return {digest.low64, digest.high64};
+}
+
+// A value's file has each of its blocks once, from the first byte that it uses to the last. So it takes no
+// more memory when it is read than when it was made.
+struct Stretch {
+  std::uint32_t number;
+  std::size_t begin;
+  std::size_t end;
+};
+
+std::map<Block*, Stretch> stretches_of(Parcel& value) {
+  std::map<Block*, Stretch> all;
+  visit_bulk(value, [&](std::size_t /*offset*/, const Slice& slice) {
+    const std::size_t begin = offset_in_block(slice) / bulk_alignment * bulk_alignment;
+    Stretch& stretch =
+        all.try_emplace(slice.owner, Stretch{static_cast<std::uint32_t>(all.size()), begin, 0}).first->second;
+    stretch.begin = std::min(stretch.begin, begin);
+    stretch.end = std::max(stretch.end, offset_in_block(slice) + slice.size);
+  });
+  return all;
 }
 
 // Returns null if the file is damaged, or of a task that read something else.
 Parcel* read_lingered(Worker& worker, const RecordFile& file, const Fingerprint& of_task) {
   Parcel* value = nullptr;
+  std::vector<Block*> blocks;
   try {
     RecordReader in(*worker.domain().attempt.envelopes, file);
     std::vector<std::byte> bytes(in.begin());
@@ -63,32 +105,46 @@ Parcel* read_lingered(Worker& worker, const RecordFile& file, const Fingerprint&
     if (head.get<Fingerprint>() != of_task && !planted<"lingerer-of-other-inputs">) return nullptr;
     value = &read_shape(worker, head);
     bind_slices(*value, [&](std::size_t /*offset*/, Slice& slice) {
-      if (slice.size >= Budget::notable_bytes) worker.note_allocation(slice.size);
-      slice.owner = worker.new_block(slice.size);
-      slice.data = slice.owner->data();
+      const auto number = head.get<std::uint32_t>();
+      if (number == blocks.size()) {
+        const std::size_t size = in.begin();
+        if (size >= Budget::notable_bytes) worker.note_allocation(size);
+        in.read({blocks.emplace_back(worker.new_block(size))->data(), size});
+        in.end();
+      }
+      slice.data = blocks.at(number)->data() + head.get<std::uint64_t>();
+      slice.owner = ThreadContext::retain(*blocks[number]);
     });
-    visit_bulk(*value, [&](std::size_t /*offset*/, const Slice& slice) {
-      in.begin();
-      in.read({slice.data, slice.size});
-      in.end();
-    });
-    return value;
   } catch (const std::exception&) {
-    if (value != nullptr) worker.release(*value);
-    return nullptr;
+    if (value != nullptr) worker.release(*std::exchange(value, nullptr));
   }
+  for (Block* const block : blocks) worker.release(*block);
+  return value;
 }
 
 }  // namespace
 
-Fingerprint fingerprint_of(const TaskSpec& spec, Parcel& arguments, std::span<Parcel* const> inputs) {
-  XXH3_state_t hash{};
-  XXH3_128bits_reset(&hash);
-  XXH3_128bits_update(&hash, &spec.kind, sizeof spec.kind);
-  add_parcel(hash, arguments);
-  for (Parcel* const input : inputs) add_parcel(hash, *input);
-  const XXH128_hash_t digest = XXH3_128bits_digest(&hash);
-  return {digest.low64, digest.high64};
+Fingerprint Fingerprinter::of_shared(Bytes bytes) {
+  const auto [entry, is_new] = known_.try_emplace({bytes.data(), bytes.size()});
+  if (is_new) entry->second = hash_of_bytes(bytes);
+  return entry->second;
+}
+
+Fingerprint Fingerprinter::of(const TaskSpec& spec, Parcel& arguments, std::span<Parcel* const> inputs) {
+  ByteWriter all;
+  const auto add = [&](Parcel& parcel) {
+    all.put(parcel.handle_count);
+    for (const Handle& handle : parcel.handles())
+      all.put(handle.cell != nullptr ? static_cast<std::uint8_t>(handle.role) : empty_handle);
+    all.put(parcel.buffer_count);
+    const Bytes body(parcel.body, parcel.body_bytes);
+    all.put(&parcel == &arguments ? hash_of_bytes(body) : of_shared(body));
+    for (const Slice& slice : parcel.buffers()) all.put(of_shared({slice.data, slice.size}));
+  };
+  all.put(spec.kind);
+  add(arguments);
+  for (Parcel* const input : inputs) add(*input);
+  return hash_of_bytes(all.bytes());
 }
 
 void write_lingered(const Domain& domain, std::uint64_t name, const Fingerprint& of_task, Parcel& value) {
@@ -96,10 +152,16 @@ void write_lingered(const Domain& domain, std::uint64_t name, const Fingerprint&
   ByteWriter head;
   head.put(of_task);
   write_shape(head, value);
-  out.add(head.bytes());
+  const std::map<Block*, Stretch> stretches = stretches_of(value);
+  std::vector<Bytes> bulk(stretches.size());
   visit_bulk(value, [&](std::size_t /*offset*/, const Slice& slice) {
-    out.add({}, {slice.data, slice.size});
+    const auto& [number, begin, end] = stretches.at(slice.owner);
+    head.put(number);
+    head.put(std::uint64_t{offset_in_block(slice) - begin});
+    bulk[number] = {slice.owner->data() + begin, end - begin};
   });
+  out.add(head.bytes());
+  for (const Bytes bytes : bulk) out.add({}, bytes);
   out.flush();
 }
 
@@ -148,19 +210,23 @@ void hear_of_lingerers(Worker& context, const launch::LingererNews& news) {
     }
     const std::lock_guard hold(seat.lock);
     seat.is_awaited.store(false);
-    if (seat.held != nullptr) context.make_ready(*seat.held);
+    for (Task* const task : seat.held.items()) context.make_ready(*task);
   }
 }
 
 void free_seats(ThreadContext& context) {
   const std::span<Seat> seats = seats_of(context.domain());
-  for (Seat& seat : seats) seat.file.free(context);
+  for (Seat& seat : seats) {
+    seat.held.free(context);
+    seat.file.free(context);
+  }
   if (!seats.empty()) context.deallocate(seats.data(), seats.size_bytes());
 }
 
 bool awaits_lingerer(const Domain& domain, const Task& task) {
-  const Seat* const seat = find_seat(domain, task.spec.name);
-  return seat != nullptr && seat->is_awaited.load() && seat->held == &task;
+  return std::ranges::any_of(seats_of(domain), [&](const Seat& seat) {
+    return seat.is_awaited.load() && std::ranges::count(seat.held.items(), &task) != 0;
+  });
 }
 
 std::vector<std::pair<std::uint64_t, Epoch>> taken_values(const Domain& domain) {
@@ -172,28 +238,26 @@ std::vector<std::pair<std::uint64_t, Epoch>> taken_values(const Domain& domain) 
 }
 
 void steer_to_lingerer(const Domain& domain, Task& task) {
-  const std::optional<DomainIndex> there = domain_of_lingerer(domain, task.spec.name);
-  if (!there || task.spec.kind <= receive_kind || (task.spec.flags & TaskSpec::group) != 0) return;
-  if (std::exchange(task.start_domain, *there) != *there) task.node = any_node;
-  task.spec.flags |= TaskSpec::pinned;
-  task.spec.make_prompt();
+  if (const Attempt::Lingerer* const lingerer = lingerer_named(domain, task.spec.name))
+    steer(task, *lingerer);
 }
 
 bool Worker::yields_to_lingerer(Task& task) {
-  const std::optional<DomainIndex> there = domain_of_lingerer(domain(), task.spec.name);
-  if (!there || (*there != domain().index && planted<"lingerer-known-only-at-home">)) return false;
-  if (*there != domain().index) {
+  const Attempt::Lingerer* const lingerer = lingerer_of(domain(), task);
+  if (lingerer == nullptr) return false;
+  if (lingerer->domain != domain().index) {
+    if (planted<"lingerer-known-only-at-home">) return false;
     follow_epoch();
     let_go_of(*this, task, epoch_);
     task.saved = {};
-    steer_to_lingerer(domain(), task);
+    steer(task, *lingerer);
     submit(task, epoch_);
   } else {
-    Seat& seat = *find_seat(domain(), task.spec.name);
+    Seat& seat = *find_seat(domain(), lingerer->name);
     const std::lock_guard hold(seat.lock);
-    if (!seat.is_awaited.load() || seat.held != nullptr || planted<"lingerer-not-awaited">) return false;
+    if (!seat.is_awaited.load() || planted<"lingerer-not-awaited">) return false;
     for (Waiter& input : task.waiters()) unpin(*input.cell, *std::exchange(task.value_for(input), nullptr));
-    seat.held = &task;
+    *seat.held.extend(*this) = &task;
   }
   meter_.discard();
   return true;
@@ -207,12 +271,11 @@ bool Worker::returns_lingered(Task& task) {
   Parcel* const value =
       file.name.empty()
           ? nullptr
-          : read_lingered(*this, file, fingerprint_of(task.spec, *task.arguments, task.inputs()));
+          : read_lingered(*this, file, Fingerprinter().of(task.spec, *task.arguments, task.inputs()));
   if (value != nullptr) {
     meter_.discard();
     meter_.depend_on(value->path_nanoseconds);
     return_value(*value);
-    if (value->failed) domain().errors.note_thrown(*this, *value);
   }
   seat->taken_in.store(domain().cut.epoch.load());
   return value != nullptr;

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "runtime/domain/names.hpp"
+#include "troth/lingering.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -17,6 +18,11 @@ namespace {
 constinit std::optional<std::uint32_t> late_kind;
 
 std::set<std::uint32_t>& optional_forwarders() {
+  static std::set<std::uint32_t> kinds;
+  return kinds;
+}
+
+std::set<std::uint32_t>& lingering_kinds() {
   static std::set<std::uint32_t> kinds;
   return kinds;
 }
@@ -58,6 +64,10 @@ bool always_forwards(std::uint32_t kind) {
   return task_kinds()[kind].forwards && !optional_forwarders().contains(kind);
 }
 
+bool is_let_linger(std::uint32_t kind) { return lingering_kinds().contains(kind); }
+
+bool is_any_let_linger() { return !lingering_kinds().empty(); }
+
 std::string task_kinds_fingerprint(const std::vector<std::uintptr_t>& libraries) {
   std::set<const void*> files;
   std::string order;
@@ -82,6 +92,11 @@ std::uint32_t troth::detail::register_kind(const TaskKind& kind) {
   if (runtime::late_kind) return *runtime::late_kind;
   runtime::task_kinds().emplace_back(kind).name = runtime::programs_name(kind.name);
   return static_cast<std::uint32_t>(runtime::task_kinds().size() - 1);
+}
+
+void troth::detail::let_linger(std::uint32_t kind) {
+  if (runtime::late_kind) throw error("let_linger comes after the job has started; call it earlier in main");
+  runtime::lingering_kinds().insert(kind);
 }
 
 const void* troth::detail::registered_type(std::uint32_t number) {

@@ -15,6 +15,10 @@ void close_task_kinds();
 void note_optional_forwarding(std::uint32_t kind);
 [[nodiscard]] bool always_forwards(std::uint32_t kind);
 
+// Whether the program has named this kind to let_linger(), and whether it has named any.
+[[nodiscard]] bool is_let_linger(std::uint32_t kind);
+[[nodiscard]] bool is_any_let_linger();
+
 // A word of the form " NAME=VALUE" for the order of the kinds, or nothing if they are all in one file.
 // A library is known by its name and its place among `libraries`, which are addresses, since two may have one
 // name.

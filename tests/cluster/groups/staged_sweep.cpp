@@ -117,5 +117,6 @@ int main(int argc, char** argv) {
     const std::size_t sign = word.find('=');
     settings.at(word.substr(0, sign)) = std::stol(word.substr(sign + 1));
   }
+  troth::let_linger<gate>();
   return troth::run<root>(argc, argv);
 }

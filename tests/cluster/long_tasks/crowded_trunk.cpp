@@ -41,5 +41,6 @@ future<long> root(const std::vector<std::string>& arguments) {
 
 int main(int argc, char** argv) {
   folder = argv[1];
+  troth::let_linger<long_task>();
   return troth::run<root>(argc, argv);
 }

@@ -1,9 +1,11 @@
 // A plain task that lasts until a file exists, with whatever the words put beside it. Each run of a task
 // notes its process in a folder.
 //   stayers FOLDER GATE [coroutine] [lock] [churn] [ballast] [mail] [group] [spawns] [further]
+//                       [unasked] [tool] [main-lock] [main-port] [tiles] [echo]
 //   DRIVEN_FOLDER=FOLDER stayers
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -57,6 +59,35 @@ Bytes slow(const Arguments& arguments, const Bytes& input) {
   return ones(2 * count(input));
 }
 
+// Its value is far larger than the budget, unless its tiles share their bytes.
+std::vector<Bytes> tiles(const Arguments& arguments) {
+  await_gate(arguments, "slow");
+  return {500, ones(1UL << 20)};
+}
+
+long count_tiles(const std::vector<Bytes>& all) {
+  return count(all.back()) * std::ssize(all) / (1L << 20) * 200;
+}
+
+// Its value fits in the budget only as long as the first part is its input.
+std::pair<Bytes, Bytes> echo(const Arguments& arguments, const Bytes& input) {
+  await_gate(arguments, "slow");
+  return {input, ones(input.size())};
+}
+
+long count_echo(const std::pair<Bytes, Bytes>& both) {
+  return (count(both.first) + count(both.second)) / 1000;
+}
+
+// It is on no worker while its tool runs.
+troth::task<long> with_tool(Arguments arguments, future<Bytes> output) {
+  const std::string command = "exec </dev/null; cd " + arguments.at(0) + "; echo $$ >>tool; until [ -e " +
+                              arguments.at(1) + " ]; do echo $$ >>tool-beats; sleep 0.01; done";
+  FILE* const tool = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
+  co_await output;
+  co_return pclose(tool);
+}
+
 troth::task<long> coroutine(Arguments arguments) {
   const int file = open((arguments.at(0) + "/lock").c_str(), O_CREAT | O_RDWR | O_CLOEXEC, 0600);
   if (has(arguments, "lock") && flock(file, LOCK_EX) != 0) throw std::runtime_error("it has no lock");
@@ -75,11 +106,15 @@ future<long> churn(const Arguments& arguments) {
 }
 
 future<long> root(const Arguments& arguments) {
+  if (has(arguments, "tiles")) return spawn<count_tiles>(beside, spawn<tiles>(beside, arguments));
+  if (has(arguments, "echo"))
+    return spawn<count_echo>(beside, spawn<echo>(beside, arguments, spawn<ones>(beside, 50'000'000UL)));
   const future<Bytes> input = has(arguments, "mail") ? troth::receive<char>("input") : spawn<ones>(50'000UL);
   const future<Bytes> output = spawn<slow>(has(arguments, "further") ? further : beside, arguments, input);
   if (has(arguments, "mail")) troth::emit("output", output);
   std::vector terms{spawn<count>(output)};
   if (has(arguments, "coroutine")) terms.push_back(spawn<coroutine>(beside, arguments));
+  if (has(arguments, "tool")) terms.push_back(spawn<with_tool>(beside, arguments, output));
   for (int each = 0; each < 4 && has(arguments, "churn"); ++each)
     terms.push_back(spawn<churn>(beside, arguments));
   for (int piece = 0; piece < 48 && has(arguments, "ballast"); ++piece)
@@ -92,6 +127,12 @@ future<long> root(const Arguments& arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  const Arguments words(argv + 1, argv + argc);
+  if (!has(words, "unasked")) troth::let_linger<slow>();
+  troth::let_linger<tiles>();
+  troth::let_linger<echo>();
+  if (has(words, "main-lock")) flock(open(words.at(0).c_str(), O_RDONLY | O_CLOEXEC), LOCK_SH);
+  if (has(words, "main-port")) socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   const char* const folder = std::getenv("DRIVEN_FOLDER");  // NOLINT(concurrency-mt-unsafe)
   if (folder == nullptr) return troth::run<root>(argc, argv);
   troth::driver cluster(argc, argv);

@@ -19,13 +19,15 @@ def resident_mebibytes(pid: int) -> float:
     return int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
 
 
-class LingeringTest(ClusterTest):
-    def begin(self, *words: str, machines: int = 3, nodes: int = 1, workers: int = 2) -> None:
+class LingeringCase(ClusterTest):
+    def begin(self, *words: str, machines: int = 3, nodes: int = 1, workers: int = 2,
+              options: tuple[object, ...] = ()) -> None:
         self.environment["TROTH_CHECKPOINT_MS"] = "200"
-        self.troth("up", "--machines", machines, "--nodes", nodes, "--workers", workers)
+        budget = ("--memory", "128M") if {"tiles", "echo"} & set(words) else ()
+        self.troth("up", "--machines", machines, "--nodes", nodes, "--workers", workers, *budget)
         if "spare-coordinator" in words and eventually("one leads", lambda: self.status()["coordinator"]) == "m1":
             words += ("further",)
-        self.name = self.troth("submit", "--", STAYERS, self.scratch, self.release_file, *words).strip()
+        self.name = self.troth("submit", *options, "--", STAYERS, self.scratch, self.release_file, *words).strip()
         if "mail" in words:
             (self.scratch / "input").write_bytes(b"\1" * 50_000)
             self.troth("send", self.name, "input", self.scratch / "input")
@@ -54,12 +56,14 @@ class LingeringTest(ClusterTest):
         self.release()
         report = self.wait(self.name)
         self.assertEqual((report["result"], report["leaked_promises"], len(self.notes("slow"))), ("100000", 0, runs))
-        for task in ("slow", "coroutine"):
+        for task in ("slow", "coroutine", "tool"):
             beats = self.notes(f"{task}-beats")
             self.assertEqual(beats, sorted(beats, key=self.notes(task).index), f"{task} ran twice at once")
         eventually("the first process is gone", lambda: not is_alive(self.first))
         return report
 
+
+class LingeringTest(LingeringCase):
     def test_it_outlasts_repeated_losses_and_the_coordinator(self) -> None:
         self.begin("mail", "group", "spare-coordinator", machines=4)
         self.lose_node()
@@ -169,3 +173,49 @@ class LingeringTest(ClusterTest):
         self.assertTrue(is_alive(self.first))
         self.troth("cancel", self.name)
         eventually("the cancel has stopped it", lambda: not is_alive(self.first))
+
+
+class HarmlessTest(LingeringCase):
+    def assert_it_begins_again(self) -> None:
+        self.lose_node()
+        self.assertNotIn("lingering_tasks", self.job(self.name)["history"][-1])
+        eventually("it begins again", lambda: len(self.notes("slow")) == 2)
+        self.finish(runs=2)
+
+    def test_a_task_lingers_only_if_its_program_lets_it(self) -> None:
+        self.begin("unasked")
+        self.assert_it_begins_again()
+
+    def test_none_lingers_beside_the_tool_of_a_suspended_coroutine(self) -> None:
+        self.begin("tool")
+        eventually("the tool has begun", lambda: self.notes("tool"))
+        self.assert_it_begins_again()
+
+    def test_none_lingers_beside_a_lock_of_mains(self) -> None:
+        self.begin("main-lock", nodes=2)
+        self.assert_it_begins_again()
+
+    def test_none_lingers_beside_a_socket_of_mains(self) -> None:
+        self.begin("main-port")
+        self.assert_it_begins_again()
+
+    def test_its_values_buffers_stay_shared(self) -> None:
+        self.begin("tiles")
+        self.lose_node()
+        self.assertEqual(self.finish(runs=1)["attempts"], 2)
+
+    def test_a_value_that_does_not_fit_is_made_again(self) -> None:
+        self.begin("echo")
+        self.lose_node()
+        self.assertIn("left too little memory", self.finish(runs=2)["history"][1]["ended_because"])
+
+    def test_it_stops_when_another_job_takes_its_machine(self) -> None:
+        self.begin("spare-coordinator", machines=4, options=("--machines", "4:4"))
+        status = self.status()
+        lost = next(each["name"] for each in self.others() if each["name"] != status["coordinator"])
+        self.kill_machines(lost)
+        eventually("the job waits", lambda: "at least 4" in self.job(self.name)["waiting"])
+        self.assertTrue(is_alive(self.first))
+        other = self.submit_held()
+        eventually("the other job runs", lambda: self.job(other)["state"] == "running")
+        eventually("that has stopped it", lambda: not is_alive(self.first))

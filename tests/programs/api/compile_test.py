@@ -51,6 +51,8 @@ template <class T> void take(T) {}
 template <class T> T give() { return {}; }
 """
 MISUSES = {
+    "troth::let_linger<echo>();": "cannot be a coroutine",
+    "struct Gap { char a; long b; }; troth::let_linger<take<troth::buffer<Gap>>>();": "can have no padding",
     "troth::spawn<take<const char*>>(nullptr);": BORROWED,
     "troth::spawn<give<int*>>();": BORROWED,
     "troth::spawn<take<std::string_view>>(std::string_view());": BORROWED,

@@ -64,6 +64,7 @@ troth::future<troth::report> systems(Shape shape, const std::string& trouble, co
 troth::task<troth::report> driver(Shape shape);
 // `width` chains of `rounds` plain tasks, each of which leaves a trail as it begins.
 troth::task<troth::report> vigil(Shape shape);
+void let_watches_linger();
 // One coroutine that awaits through helpers, `width` words and a few small values each round.
 troth::task<troth::report> saga(Shape shape);
 // Keeps `width` values of 1 MiB alive, and replaces one each round.

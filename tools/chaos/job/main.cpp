@@ -39,4 +39,7 @@ troth::future<troth::report> root(const std::vector<std::string>& args) {
 
 }  // namespace
 
-int main(int argc, char** argv) { return troth::run<root>(argc, argv); }
+int main(int argc, char** argv) {
+  chaos::let_watches_linger();
+  return troth::run<root>(argc, argv);
+}

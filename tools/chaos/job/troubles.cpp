@@ -111,6 +111,8 @@ task<report> driver(Shape shape) {
   co_return text_report(std::to_string(value));
 }
 
+void let_watches_linger() { troth::let_linger<keep_watch>(); }
+
 task<report> vigil(Shape shape) {
   std::vector<future<Word>> lanes;
   for (Word lane = 0; lane < shape.width; ++lane) {

@@ -63,6 +63,7 @@ int main(int argc, char** argv) {
   troth_register("clock", read_clock, 3);
   troth_register("fail", fail, 3);
   troth_register("tree", tree, 3);
+  troth_let_linger("step");
   troth_start(argc, argv);
   setvbuf(stdout, NULL, _IOLBF, 0);
   store(&values[0], 2, 0);

@@ -225,6 +225,7 @@ void drive(troth::driver& cluster) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  troth::let_linger<step>();
   if (argc > 2) return troth::run<root>(argc, argv);
   troth::driver cluster(argc, argv);
   try {

@@ -111,6 +111,7 @@ program interpreter
   call troth_register("clock", read_clock, 3)
   call troth_register("fail", fail, 3)
   call troth_register("tree", tree, 3)
+  call troth_let_linger("step")
   call troth_start()
   call store(values(0), 2_word, 0_word)
   status = 0

@@ -168,6 +168,12 @@ bool Job::handle_trouble() {
   std::vector<Finding> findings = run.findings();
   const std::string lost = run.lost_machine();
   if (findings.empty() && (lost.empty() || changes_spare())) return false;
+  // They and their values take memory, and push work on to other machines. So nothing is known of the job.
+  if (!findings.empty() && findings.front().verdict.trouble == Trouble::no_memory && run.has_lingerers()) {
+    stop_lingering();
+    stop("the tasks that lingered from an earlier attempt left too little memory");
+    return true;
+  }
   handle(std::move(findings), lost);
   return true;
 }

@@ -44,6 +44,15 @@ std::string Run::lost_machine() const {
   return "";
 }
 
+bool Run::has_lingerers() const {
+  const auto has_some = [](const launch::Domain& domain) { return !domain.lingerers.empty(); };
+  for (std::size_t position = 0; position < order_.working; ++position) {
+    const Share* share = share_of(position);
+    if (share != nullptr && std::ranges::any_of(share->domains, has_some)) return true;
+  }
+  return false;
+}
+
 std::vector<Finding> Run::findings() const {
   std::vector<Finding> found;
   for (std::size_t position = 0; position < order_.machines.size(); ++position) {

@@ -28,6 +28,8 @@ class Run {
   [[nodiscard]] std::string lost_machine() const;
   [[nodiscard]] bool has_lost(std::size_t position) const { return entry_of(position) == nullptr; }
 
+  [[nodiscard]] bool has_lingerers() const;
+
   // Verdicts that end the job or count against it come first.
   [[nodiscard]] std::vector<Finding> findings() const;
 
