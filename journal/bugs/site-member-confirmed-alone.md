@@ -25,5 +25,5 @@ and a running coordinator wrote back to it alone. A done job was then on that me
 The count comes before a write-back, before the others' marks are erased, and before `forget --force`. Learners do not count. It costs two requests to each endpoint, and only once a loss is seen.
 
 - **Cost.** After a real restore, a cluster that reaches only a minority of the members waits, as behind a proxy that always picks the same one. `status` says so. Its other marks are not erased meanwhile,
-  so a keeper that never heard of the lost writes may go on from the snapshot until it hears from one that did.
+  so a keeper that never heard of the lost writes may go on from the snapshot until it hears from one that did. That was [mended later](loss-seen-by-one-keeper.md).
 - **Tests.** `test_one_that_seems_so_is_not_believed_until_most_members_are_named`, and `test_a_loss_that_most_members_show_is_written_back` for the other side.

@@ -28,6 +28,7 @@ class Access {
   [[nodiscard]] virtual Store& store() = 0;
   [[nodiscard]] virtual Health health() const = 0;
   [[nodiscard]] virtual std::string news() const = 0;
+  [[nodiscard]] virtual bool has_run_on(bool is_witness) = 0;
   virtual void set_allowance(Timeout allowance) = 0;
 };
 

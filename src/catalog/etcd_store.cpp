@@ -83,6 +83,13 @@ json has_revision(const std::string& key, std::int64_t revision, const char* rel
           {"mod_revision", std::to_string(revision)}};
 }
 
+json has_value(const std::string& key, const std::string& value) {
+  return {{"key", to_base64(key)},
+          {"target", "VALUE"},
+          {"result", "EQUAL"},
+          {"value", to_base64(add_checksum(key, value))}};
+}
+
 json put_request(const std::string& key, const std::string& value) {
   return {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(add_checksum(key, value))}}}};
 }
@@ -221,9 +228,13 @@ void EtcdStore::require_echo(const std::string& key, const json& pairs, const js
 }
 
 json EtcdStore::guards() const {
-  const Condition least = place_.guard ? place_.guard() : Condition{};
-  if (least.version == absent) return json::array();
-  return json::array({has_revision(least.key, static_cast<std::int64_t>(least.version - 1), "GREATER")});
+  if (!place_.guard) return json::array();
+  const auto [least, exact] = place_.guard();
+  json all = json::array();
+  if (exact) all.push_back(exact->value ? has_value(exact->key, *exact->value) : has_revision(exact->key, 0));
+  if (least.version != absent)
+    all.push_back(has_revision(least.key, static_cast<std::int64_t>(least.version - 1), "GREATER"));
+  return all;
 }
 
 std::optional<std::string> EtcdStore::value_of(const json& pair) const {
@@ -522,6 +533,25 @@ EtcdStore::Poll EtcdStore::poll_members(const std::string& prefix, Instant deadl
     }
   }
   return poll;
+}
+
+std::optional<EtcdRun> EtcdStore::read_run(Instant deadline) {
+  std::optional<EtcdRun> run;
+  std::string member;
+  const auto accept = [&](const json& answer, const std::string& endpoint) {
+    const json& header = answer.at("header");
+    run = {header.value("cluster_id", ""), number_field(header, "raft_term")};
+    member = endpoint;
+    return true;
+  };
+  const json any_read{{"success", json::array({range_request(place_.records + leader_key)})}};
+  persist([&] { return json(any_read); }, accept, deadline);
+  if (!run) return run;
+  // Some versions tell that only to the role "root".
+  if (const std::optional<json> status = call_etcd(network_, member, "/v3/maintenance/status", json::object(),
+                                                   std::min(deadline, now() + max_patience)))
+    run->index = number_field(*status, "raftIndex");
+  return run;
 }
 
 EtcdStore::Receipt EtcdStore::borrow_receipt() {

@@ -23,6 +23,7 @@
 #include <map>
 #include <mutex>
 
+#include "catalog/etcd_run.hpp"
 #include "catalog/network.hpp"
 #include "catalog/table.hpp"
 
@@ -38,12 +39,17 @@ class EtcdStore final : public Backend {
   // Asked before every try, and told if it is a repeat. None means that these members are history.
   using Endpoints = std::function<std::vector<std::string>(bool repeat)>;
 
+  // What the etcd must have for anything to be done. The keys are whole.
+  struct Guard {
+    Condition least;             // that revision or a later one
+    std::optional<Write> exact;  // that value, or no such key
+  };
+
   struct Place {
     std::string records;   // put before every key
     std::string receipts;  // the same for receipts; no other live store may use it
     std::function<std::string(const std::string&)> echo_of;  // optional; both are whole keys
-    // Optional. A whole key of etcd's, and the least revision that it must have for anything to be done.
-    std::function<Condition()> guard;
+    std::function<Guard()> guard;                            // optional
     Version version_base = 0;
     Endpoints endpoints;
     bool may_be_bare = false;  // it may hold values that 0.2.0 wrote, with no checksum
@@ -70,6 +76,9 @@ class EtcdStore final : public Backend {
   };
   // Asks every endpoint once for the keys that begin with `prefix`.
   [[nodiscard]] Poll poll_members(const std::string& prefix, Instant deadline);
+
+  // None if no member answers with a quorum behind it.
+  [[nodiscard]] std::optional<EtcdRun> read_run(Instant deadline);
 
   // The next call begins with another endpoint than the one that last answered.
   void try_another() { ++favourite_; }

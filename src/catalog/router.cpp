@@ -145,7 +145,7 @@ std::shared_ptr<EtcdStore> Router::etcd_for(const Layout& layout) {
   EtcdStore::Place place = whole_era(layout, "keeper/" + machine_, [this, token = layout.token](bool repeat) {
     return endpoints(token, repeat);
   });
-  place.guard = [opened = Condition{place.records + layout_key, 1}] { return opened; };
+  place.guard = [opened = EtcdStore::Guard{{place.records + layout_key, 1}}] { return opened; };
   place.records += records_folder;
   place.version_base = layout.version_base();
   place.log = log_;

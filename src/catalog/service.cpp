@@ -379,6 +379,10 @@ void Service::vouch_for(const std::vector<Record>& records, Canvass canvass) {
   if (parts_->site) parts_->site->vouch_for(records, std::move(canvass));
 }
 
+bool Service::has_run_on(bool is_witness) {
+  return parts_->own || (parts_->site->has_run_on() && is_witness);
+}
+
 void Service::stop() {
   parts_->own ? parts_->own->stop() : parts_->site->save();
   parts_->network.stop();

@@ -89,16 +89,27 @@ struct Options {
   std::function<std::vector<Write>(const std::vector<Record>&, Lapse)> note_lapse;
 };
 
-// Asks every other machine for its news(), now. None if one of them does not answer.
-using Canvass = std::function<std::optional<std::vector<std::string>>()>;
+enum class Whom : std::uint8_t {
+  machines,   // all the others that are listed
+  followers,  // those that count as up, each in the process that was last heard
+};
+
+// What a leader can learn of the other machines.
+struct Canvass {
+  // Asks them for their news(), now. None if one of them does not answer.
+  std::function<std::optional<std::vector<std::string>>(Whom)> ask;
+  std::function<std::chrono::steady_clock::time_point()> last_loss;  // when it last lost a follower
+
+  explicit operator bool() const { return ask != nullptr; }
+};
 
 // Names the last era that a service's folder knows of, or is "". No other catalog has an era of that name,
 // and a later era's sorts after it.
 [[nodiscard]] std::string last_era(const security::Credentials& credentials,
                                    const std::filesystem::path& dir);
 
-// Every method may be called from any thread. Only those of the stores, give_up_on() and note_forgotten()
-// wait.
+// Every method may be called from any thread. Only those of the stores, has_run_on(), give_up_on() and
+// note_forgotten() wait.
 class Service final : public Access {
  public:
   // Starts listening and returns at once. Throws std::runtime_error if the folder or a port is unusable.
@@ -162,8 +173,14 @@ class Service final : public Access {
 
   // Says that these are all the records, and that from now on only this machine writes. If a site's etcd then
   // comes back from a snapshot, what it lacks is written again, provided that no other machine has heard of
-  // a later writer. No function ends that.
+  // a later writer. If it restarts while a follower may have had another leader, writes throw
+  // std::runtime_error from then on. An empty `canvass` ends all that.
   void vouch_for(const std::vector<Record>& records, Canvass canvass);
+
+  // For a new leader, once it has read all the records. False if they may be from a backup, and
+  // Options::note_lapse has not been told. That happens only in a site's etcd, whose disks no service takes
+  // up. `is_witness` says that this process has served under the last leader's timeline.
+  [[nodiscard]] bool has_run_on(bool is_witness) override;
 
   // Stops etcd and every thread. Calls on store(), running or later, return soon, and not with `ok`.
   void stop();

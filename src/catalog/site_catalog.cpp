@@ -13,10 +13,13 @@ namespace troth::catalog {
 namespace {
 
 constexpr std::string_view progress_prefix = "progress/";
+constexpr std::string_view bookkeeping_prefix = "progress";  // of those, and of the next
+constexpr const char* doubts_key = "progress-doubted";
 constexpr std::string_view no_answer = "the site's etcd does not answer: ";
 constexpr Duration site_override_limit = 2s;
 constexpr Duration write_back_limit = 30s;  // for each step
 constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
+constexpr Duration run_watch_period = 1s;   // less than a successor and a restore take together
 constexpr Duration unfit_pause = 200ms;
 constexpr Duration repeated_failure_pause = 10min;
 
@@ -37,6 +40,8 @@ Version version_base(std::uint64_t epoch) { return epoch << 48U; }
 
 bool is_mark(const Record& record) { return record.key.starts_with(progress_prefix); }
 
+bool is_bookkeeping(const Record& record) { return record.key.starts_with(bookkeeping_prefix); }
+
 std::string root_of(const security::Credentials& credentials) { return "/troth/" + credentials.cluster_id(); }
 
 // The function may be called from any thread, and logs each reason only now and then.
@@ -54,7 +59,7 @@ std::function<void(const std::string&)> failure_logger(const Options& options) {
 }
 
 EtcdStore::Place site_place(const security::Credentials& credentials, const Options& options,
-                            const std::string& user, std::function<Condition()> guard,
+                            const std::string& user, std::function<EtcdStore::Guard()> guard,
                             std::function<void()> on_failure) {
   const std::string root = root_of(credentials);
   return {.records = root + "/records/",
@@ -103,8 +108,9 @@ SiteCatalog::SiteCatalog(const security::Credentials& credentials, const Options
       checked_(network, site_place(
                             credentials, options, "",
                             [this, root = root_of(credentials)] {
-                              const Mark least = mark();
-                              return Condition{root + "/records/" + least.key(), least.version};
+                              const std::scoped_lock lock(mutex_);
+                              return EtcdStore::Guard{{root + "/records/" + mark_.key(), mark_.version},
+                                                      Write{root + "/records/" + doubts_key, doubts_}};
                             },
                             [this] { renew_certificates(); })),
       saved_(file_.load().value_or(Mark{})),
@@ -156,6 +162,7 @@ std::string SiteCatalog::Mark::key() const { return fmt::format("{}{}/{}", progr
 SiteCatalog::Progress SiteCatalog::progress_in(const std::vector<Record>& marks) {
   Progress progress;
   for (const Record& record : marks) {
+    if (!is_mark(record)) continue;
     progress.push_back({std::stoull(record.key.substr(progress_prefix.size())), record.version,
                         record.key.substr(record.key.rfind('/') + 1)});
   }
@@ -163,17 +170,38 @@ SiteCatalog::Progress SiteCatalog::progress_in(const std::vector<Record>& marks)
   return progress;
 }
 
-std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(const Progress& marks, Instant deadline) {
+std::optional<SiteCatalog::Progress> SiteCatalog::read_progress(Progress& marks, Instant deadline) {
   std::optional<Progress> progress;
   for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
     if (progress) unchecked_.try_another();
-    const Listing listing = unchecked_.read(std::string(progress_prefix), true,
+    const Listing listing = unchecked_.read(std::string(bookkeeping_prefix), true,
                                             progress ? now() + site_override_limit : deadline);
     if (listing.status != Status::ok) return std::nullopt;
     progress = progress_in(listing.records);
+    std::optional<std::string> doubts;
+    if (const auto found = std::ranges::find(listing.records, doubts_key, &Record::key);
+        found != listing.records.end()) {
+      doubts = found->value;
+      std::ranges::copy(json::parse(found->value).get<Progress>(), std::back_inserter(marks));
+    }
+    const std::scoped_lock lock(mutex_);
+    doubts_ = std::move(doubts);
     if (!has_lost_writes(*progress, marks)) break;
   }
   return progress;
+}
+
+void SiteCatalog::spread_doubt(const Progress& progress, const Progress& marks, Instant deadline) {
+  std::map<std::string, Mark> latest;
+  for (const Mark& each : marks) {
+    if (has_lost_writes(progress, {each}) && latest[each.key()].version < each.version)
+      latest[each.key()] = each;
+  }
+  json doubts = json::array();
+  for (const auto& [key, each] : latest) doubts.push_back(each);
+  if (const std::scoped_lock lock(mutex_); doubts_ == doubts.dump()) return;
+  // A damaged member would judge a condition unlike the others. Whoever is overwritten writes again.
+  (void)unchecked_.write({{}, {{doubts_key, doubts.dump()}}}, deadline);
 }
 
 std::string SiteCatalog::doubt_loss(const std::function<bool(const Progress&)>& shows_it) {
@@ -205,11 +233,12 @@ SiteCatalog::Progress SiteCatalog::known_marks() const {
   return {mark_, heard_};
 }
 
-std::string SiteCatalog::next_epoch_key(const Progress& progress) const {
-  const std::scoped_lock lock(mutex_);
-  return Mark{std::max({mark_.epoch, heard_.epoch, progress.empty() ? 0 : progress.front().epoch}) + 1,
-              absent, writer_}
-      .key();
+std::string SiteCatalog::next_epoch_key(const Progress& progress, const Progress& marks) const {
+  std::uint64_t epoch = 0;
+  for (const Progress& some : {progress, marks, known_marks()}) {
+    for (const Mark& each : some) epoch = std::max(epoch, each.epoch);
+  }
+  return Mark{epoch + 1, absent, writer_}.key();
 }
 
 void SiteCatalog::disown(const Progress& progress, Instant deadline) {
@@ -233,10 +262,38 @@ void SiteCatalog::vouch_for(const std::vector<Record>& records, Canvass canvass)
   }
   tally_ = RecordSum(records);
   canvass_ = std::move(canvass);
+  run_.reset();
 }
 
-bool SiteCatalog::is_last_writer() const {
-  std::optional<std::vector<std::string>> all = canvass_ ? canvass_() : std::nullopt;
+bool SiteCatalog::has_run_on() {
+  const Instant deadline = now() + write_back_limit;
+  Listing marks = checked_.read(std::string(progress_prefix), true, deadline);
+  // Asked last, so that it covers all that has been read.
+  const std::optional<EtcdRun> run = checked_.read_run(deadline);
+  const std::scoped_lock lock(vouching_mutex_);
+  run_ = run;
+  run_read_at_ = now();
+  std::erase_if(marks.records, [](const Record& each) { return each.value.empty(); });
+  if (!run || marks.records.empty()) return false;
+  return run->continues(json::parse(std::ranges::max(marks.records, {}, &Record::version).value));
+}
+
+bool SiteCatalog::watch_run(Instant deadline) {
+  const std::scoped_lock lock(vouching_mutex_);
+  const auto has_lost_follower = [this] { return canvass_.last_loss() >= run_read_at_; };
+  if (!canvass_ || (run_ && now() < run_read_at_ + run_watch_period && !has_lost_follower())) return true;
+  const Instant asked_at = now();
+  const std::optional<EtcdRun> run = checked_.read_run(deadline);
+  if (!run) return false;
+  if (run_ && run->breaks_with(*run_) && (!is_last_writer(Whom::followers) || has_lost_follower()))
+    throw std::runtime_error("the site's etcd may have been restored while another keeper coordinated");
+  if (!run_ || run->index != 0 || run->breaks_with(*run_)) run_ = run;
+  run_read_at_ = asked_at;
+  return true;
+}
+
+bool SiteCatalog::is_last_writer(Whom whom) const {
+  std::optional<std::vector<std::string>> all = canvass_ ? canvass_.ask(whom) : std::nullopt;
   if (!all) return false;
   all->push_back(news());
   // A mark that is in doubt may be from another branch of the etcd's history, however low it is.
@@ -246,15 +303,15 @@ bool SiteCatalog::is_last_writer() const {
   });
 }
 
-bool SiteCatalog::write_back(const Progress& progress) {
+bool SiteCatalog::write_back(const Progress& progress, const Progress& marks) {
   const std::unique_lock lock(vouching_mutex_, std::try_to_lock);
-  if (!lock || !is_last_writer()) return false;
+  if (!lock || !is_last_writer(Whom::machines)) return false;
   Listing found = unchecked_.read("", true, now() + write_back_limit);
   for (const Record& record : found.records) {
     if (is_mark(record) && std::ranges::count(progress, record.version, &Mark::version) == 0)
       return false;  // another has written
   }
-  std::erase_if(found.records, is_mark);
+  std::erase_if(found.records, is_bookkeeping);
   // With nothing in common, not even the cluster's id, it is no snapshot of this catalog.
   const auto is_vouched = [&](const Record& record) {
     const auto own = vouched_.records.find(record.key);
@@ -263,7 +320,7 @@ bool SiteCatalog::write_back(const Progress& progress) {
   if (std::ranges::none_of(found.records, is_vouched)) return false;
 
   // No write may land in another etcd than the one that was read, or after the last.
-  const std::string last = next_epoch_key(progress);
+  const std::string last = next_epoch_key(progress, marks);
   Transaction batch{.conditions = {{last, absent}}};
   if (!progress.empty()) batch.conditions.push_back({progress.front().key(), progress.front().version});
   const auto flush = [&] {
@@ -283,19 +340,21 @@ bool SiteCatalog::write_back(const Progress& progress) {
 
 bool SiteCatalog::is_fit(Instant deadline) {
   if (fit_) return true;
-  const Progress known = known_marks();  // before the read, which must not be blamed for a later one
+  Progress known = known_marks();  // before the read, which must not be blamed for a later one
   const std::optional<Progress> progress = read_progress(known, deadline);
   const auto lacks_writes = [&](const Progress& found) { return has_lost_writes(found, known); };
   const bool seems_lost = progress && lacks_writes(*progress);
   std::string objection = seems_lost ? doubt_loss(lacks_writes) : "";
-  if (seems_lost && objection.empty()) {
-    if (write_back(*progress)) return false;                     // the next call finds it fit
+  if (!objection.empty()) {
+    spread_doubt(*progress, known, std::max(deadline, now() + unfit_pause));
+  } else if (seems_lost) {
+    if (write_back(*progress, known)) return false;              // the next call finds it fit
     disown(*progress, std::max(deadline, now() + unfit_pause));  // silent endpoints may have used it up
     objection = fmt::format(
         "the site's etcd has lost writes; bring its data back, or go on without them with `troth forget "
         "--force {}`",
         options_.site_etcd.endpoints.front());
-  } else if (progress && !seems_lost && !version_known_) {
+  } else if (progress && !version_known_) {
     const SiteSurvey survey =
         survey_site(network_, options_.site_etcd.endpoints, std::min(deadline, now() + version_limit));
     objection = survey.objection;
@@ -315,7 +374,7 @@ bool SiteCatalog::is_fit(Instant deadline) {
 Listing SiteCatalog::read_all(Instant deadline) {
   for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
     Listing listing = checked_.read("", true, deadline);
-    std::erase_if(listing.records, is_mark);
+    std::erase_if(listing.records, is_bookkeeping);
     if (check_tally(listing.records)) {  // as it is if there was no answer
       adds_up_ = true;
       return listing;
@@ -334,7 +393,7 @@ Listing SiteCatalog::read(const std::string& key, bool as_prefix, Instant deadli
     fit_ = false;
     return {};
   }
-  std::erase_if(listing.records, is_mark);
+  std::erase_if(listing.records, is_bookkeeping);
   for (Record& record : listing.records) record.version += base;
   return listing;
 }
@@ -352,6 +411,7 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   }
   marked.writes.push_back({own.key(), ""});
   if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
+    if (run_) marked.writes.back().value = json(*run_).dump();
     marked.writes.push_back({tally_key, tally_.after(transaction.writes, vouched_).text()});
   } else if (std::ranges::count(transaction.writes, leader_key, &Write::key) <
              std::ssize(transaction.writes)) {
@@ -374,6 +434,8 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
   } else if (outcome.status != Status::conflict || may_have_landed_) {
     fit_ = false;  // so the next call reads the mark that it may have left
   }
+  const bool is_answered = outcome.status == Status::ok || outcome.status == Status::conflict;
+  if (is_answered && !watch_run(now() + site_override_limit)) return {Status::unknown};
   return outcome;
 }
 
@@ -410,7 +472,7 @@ std::string SiteCatalog::problem() const {
 std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool force) {
   if (std::ranges::find_first_of(lost, options_.site_etcd.endpoints) == lost.end()) return "";
   Instant deadline = now() + site_override_limit;
-  const Progress known = known_marks();
+  Progress known = known_marks();
   const std::optional<Progress> progress = read_progress(known, deadline);
   if (!progress) return "";
   const bool lacks_marks = has_lost_writes(*progress, known);
@@ -422,10 +484,11 @@ std::string SiteCatalog::give_up_on(const std::vector<std::string>& lost, bool f
   if (!force) return "the site's etcd lacks writes that were confirmed; give --force to lose them";
   const Listing found = unchecked_.read("", true, now() + write_back_limit);
   if (found.status != Status::ok) return "";
-  if (found.records.empty())
+  if (std::ranges::all_of(found.records, is_bookkeeping))
     return "the site's etcd has no catalog of this cluster; restore one, or give a new cluster empty folders";
   Transaction going_on{.writes = options_.note_lapse(found.records, Lapse::certain)};
-  going_on.writes.insert(going_on.writes.end(), {{next_epoch_key(*progress), ""}, {tally_key, std::nullopt}});
+  going_on.writes.insert(going_on.writes.end(),
+                         {{next_epoch_key(*progress, known), ""}, {tally_key, std::nullopt}});
   (void)unchecked_.write(going_on, now() + site_override_limit);
   return "";
 }

@@ -7,7 +7,11 @@
 //
 // An etcd that has gone back gives its revisions again. So the versions that callers see have the epoch too.
 // A damaged member gives the same answers as a snapshot, so neither happens unless most members show the
-// loss.
+// loss. Until they do, a keeper writes the marks that it misses in the record of *doubts*. Every call is
+// conditional on that record too, and whoever reads it requires those marks as its own.
+//
+// No mark shows a restore if the keepers that had later ones have been restored too, or are away. So a
+// coordinator's progress record has the EtcdRun in which it wrote, and its successor compares that.
 #pragma once
 
 #include <shared_mutex>
@@ -42,6 +46,8 @@ class SiteCatalog final : public Backend {
   [[nodiscard]] std::string problem() const;
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& lost, bool force);
   void vouch_for(const std::vector<Record>& records, Canvass canvass);
+  // Whether the etcd has run without a break since a coordinator last wrote to it.
+  [[nodiscard]] bool has_run_on();
 
   // Writes the marks to the disk, if they are not there yet.
   void save();
@@ -63,21 +69,26 @@ class SiteCatalog final : public Backend {
   [[nodiscard]] Mark mark() const;
   void raise(const Mark& mark);
   [[nodiscard]] static Progress progress_in(const std::vector<Record>& marks);
-  // That of an endpoint which has the `marks`, if any that answers has.
-  [[nodiscard]] std::optional<Progress> read_progress(const Progress& marks, Instant deadline);
+  // That of an endpoint which has the `marks`, if any that answers has. It adds the doubts to those.
+  [[nodiscard]] std::optional<Progress> read_progress(Progress& marks, Instant deadline);
+  // Tells every keeper of those `marks` that the etcd lacks.
+  void spread_doubt(const Progress& progress, const Progress& marks, Instant deadline);
   // "" if most of the etcd's members show a loss, or else a sentence for the operator.
   [[nodiscard]] std::string doubt_loss(const std::function<bool(const Progress&)>& shows_it);
   [[nodiscard]] Progress known_marks() const;
   [[nodiscard]] static bool has_lost_writes(const Progress& progress, const Progress& marks);
-  [[nodiscard]] std::string next_epoch_key(const Progress& progress) const;
+  [[nodiscard]] std::string next_epoch_key(const Progress& progress, const Progress& marks) const;
   // Whether calls may be sent. After one has failed, it finds out why.
   [[nodiscard]] bool is_fit(Instant deadline);
   // All but the marks and the tally. `conflict` if they do not add up to that.
   [[nodiscard]] Listing read_all(Instant deadline);
-  // Whether the newest write that any machine knows of is this one's. Requires vouching_mutex_.
-  [[nodiscard]] bool is_last_writer() const;
+  // Whether the newest write that any of them knows of is this one's. Requires vouching_mutex_.
+  [[nodiscard]] bool is_last_writer(Whom whom) const;
+  // After each answer to a coordinator's write. It may have slept through a successor, all of whose writes a
+  // restore has taken back. Returns false if the etcd does not answer, and throws if that may be so.
+  [[nodiscard]] bool watch_run(Instant deadline);
   // Makes the etcd, which has got to `progress`, equal to vouched_. Returns whether it did.
-  bool write_back(const Progress& progress);
+  bool write_back(const Progress& progress, const Progress& marks);
   // Erases the others' marks from it, so that keepers that do not know of the loss stop too.
   void disown(const Progress& progress, Instant deadline);
 
@@ -96,6 +107,8 @@ class SiteCatalog final : public Backend {
   Table vouched_;
   RecordSum tally_;  // of vouched_
   Canvass canvass_;
+  std::optional<EtcdRun> run_;  // in which the etcd had all of vouched_
+  Instant run_read_at_;
 
   std::shared_mutex epoch_mutex_;  // shared by writes, through which the mark stays in its epoch
 
@@ -107,7 +120,8 @@ class SiteCatalog final : public Backend {
 
   mutable std::mutex mutex_;
   Mark mark_;
-  Mark heard_;  // while mark_ was in doubt, which it must then not replace
+  Mark heard_;                         // while mark_ was in doubt, which it must then not replace
+  std::optional<std::string> doubts_;  // their record, as last read
   std::string objection_;
 };
 

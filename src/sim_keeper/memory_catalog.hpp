@@ -24,6 +24,7 @@ class MemoryCatalog final : public catalog::Store, public catalog::Access {
   Store& store() override { return *this; }
   [[nodiscard]] catalog::Health health() const override { return {.backend = "site etcd"}; }
   [[nodiscard]] std::string news() const override { return ""; }
+  [[nodiscard]] bool has_run_on(bool /*is_witness*/) override { return true; }
   void set_allowance(catalog::Timeout /*allowance*/) override {}
 
   void stall_for(Duration time) { stalls_until_ = std::max(stalls_until_, now() + time); }

@@ -1,8 +1,11 @@
 """An etcd that a site might run, on fixed ports of loopback. So a test that uses it calls isolate() first."""
 
+import base64
 import contextlib
 import copy
 import http.client
+import json
+import re
 import shutil
 import ssl
 import subprocess
@@ -68,6 +71,20 @@ class SiteEtcd:
             etcd.request("POST", path, body)
             answer = etcd.getresponse()
             return answer.status, answer.read()
+
+    def records(self, pattern: bytes) -> dict[bytes, bytes]:
+        """Those whose keys end so, with their values as they are stored."""
+        pairs = json.loads(self.post("/v3/kv/range", b'{"key": "AA==", "range_end": "AA=="}')[1]).get("kvs", [])
+        found = {base64.b64decode(pair["key"]): base64.b64decode(pair.get("value", "")) for pair in pairs}
+        return {key: value for key, value in found.items() if re.search(pattern + b"$", key)}
+
+    def save_snapshot(self, data: str) -> None:
+        """As etcd's manual backs up and restores. The member that is started on `data` has a new log."""
+        files = ("--cacert", self.authority, "--cert", self.certificate, "--key", self.key)
+        snapshot, peer = self.keys / "snapshot.db", "http://localhost:2380"
+        restore = ("--data-dir", self.keys / data, "--initial-cluster", f"default={peer}")
+        for arguments in (("save", snapshot, "--endpoints", self.url, *files), ("restore", snapshot, *restore)):
+            subprocess.run(["etcdctl", "snapshot", *arguments], check=True, capture_output=True)
 
     def stop(self) -> None:
         self.process.kill()

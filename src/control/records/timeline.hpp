@@ -1,8 +1,9 @@
 // Which past the catalog has. Work and files rest on what it once said, and it may come back without that.
 //
 // A *timeline* is a stretch in which the catalog cannot have lost a write. Another is drawn whenever it has
-// gone back, or may have, as when it is taken up from disks. It is no era of catalog/layout.hpp, which also
-// ends when the records only move.
+// gone back, or may have, as when it is taken up from disks. A timeline goes on only on the word of
+// processes that have run throughout, and never on that of a disk. It is no era of catalog/layout.hpp, which
+// also ends when the records only move.
 //
 // Invariants:
 // 1. Nothing that runs outlives its timeline: no coordinator, attempt, dispatcher, hand, bundle or salvage.

@@ -7,6 +7,7 @@
 #include "keeper/membership/ledger.hpp"
 #include "keeper/membership/lineage.hpp"
 #include "keeper/membership/link_check.hpp"
+#include "keeper/membership/stored_timeline.hpp"
 #include "security/ancestry.hpp"
 
 namespace troth::keeper {
@@ -22,6 +23,7 @@ constexpr Timeout first_hello_timeout = 2 * usual_timeout;
 // A member that spends long on one silent peer is given up by a coordinator that is elected meanwhile.
 constexpr Timeout later_hello_timeout = 2s;
 constexpr std::size_t witnesses = 3;
+constexpr std::size_t canvassed_at_once = 32;
 constexpr unsigned max_relay_hops = 4;
 constexpr unsigned max_claims = 20;
 constexpr unsigned max_overthrows = 3;  // bids on one verdict, since the bidder is out of the tree meanwhile
@@ -485,21 +487,36 @@ void Election::abstain(const std::string& reason) {
   abstain_until_ = now() + abstention;
 }
 
-// The board may be long out of date, as after a pause, so it gives only the addresses.
-std::optional<Names> Election::canvass(std::uint64_t term) const {
+// The board may be long out of date, as after a pause, so it says only whom to ask.
+std::optional<Names> Election::canvass(std::uint64_t term, catalog::Whom whom) const {
   const Json board = machine_.loop.ask(
       [&] { return tree_.rooted() && tree_.version().term == term ? tree_.board() : Json(); });
   if (board.is_null()) return std::nullopt;
+  const bool of_followers = whom == catalog::Whom::followers;
   Names news;
-  for (const auto& [key, member] : board.items()) {
-    if (!key.starts_with(member_prefix) || key == board_key(member_prefix, machine_.self.name)) continue;
-    try {
-      const Json answer = machine_.caller.call(member.at("address"), "ping", {{"wants_catalog", true}}, 1s);
-      if (board_key(member_prefix, answer.at("name")) != key) return std::nullopt;
-      news.push_back(answer.at("catalog"));
-    } catch (const std::exception&) {
-      return std::nullopt;
+  std::deque<std::future<std::string>> asked;
+  const auto await_all_but = [&](std::size_t left) {
+    for (; asked.size() > left; asked.pop_front()) news.push_back(asked.front().get());
+  };
+  try {
+    for (const auto& entry : board.get_ref<const Json::object_t&>()) {
+      if (!entry.first.starts_with(member_prefix) ||
+          entry.first == board_key(member_prefix, machine_.self.name) ||
+          (of_followers && entry.second.at("state") == "down"))
+        continue;
+      asked.push_back(begin_in_background([caller = machine_.caller, entry, of_followers]() -> std::string {
+        const auto& [key, member] = entry;
+        const Json answer = caller.call(member.at("address"), "ping", {{"wants_catalog", true}}, 1s);
+        if (board_key(member_prefix, answer.at("name")) != key ||
+            (of_followers && answer.at("boot") != member.at("boot")))
+          throw std::runtime_error("another keeper has answered");
+        return answer.at("catalog");
+      }));
+      await_all_but(canvassed_at_once);
     }
+    await_all_but(0);
+  } catch (const std::exception&) {
+    return std::nullopt;
   }
   return news;
 }
@@ -539,19 +556,26 @@ void Election::stand() {
   // The fault that made the coordinator unfit may well keep the catalog from answering at once.
   if (outcome.status == Status::ok || failures_ >= max_overthrows) overthrow_ = false;
   if (outcome.status != Status::ok) return;
-  const catalog::Record record{leader_key, own_record(), outcome.version};
-  const catalog::Listing listing = catalog_.store().list("", listing_limit_);
+  catalog::Record record{leader_key, own_record(), outcome.version};
+  catalog::Listing listing = catalog_.store().list("", listing_limit_);
   if (listing.status != Status::ok) {
     if (read_leader()) listing_limit_ *= 2;  // otherwise the fault was not its size
     return abstain("the catalog could not be read");
   }
   // The catalog may have begun another timeline since the claim.
   if (std::ranges::count(listing.records, record.value, &catalog::Record::value) == 0) return;
-  log_line(fmt::format("coordinating, in term {}", term));
-  led_term_ = term;
-  catalog_.vouch_for(listing.records, [this, term] { return canvass(term); });
-  const std::shared_ptr<void> ending(nullptr, [this](void*) { catalog_.vouch_for({}, nullptr); });
+  catalog_.vouch_for(listing.records,
+                     {.ask = [this, term](catalog::Whom whom) { return canvass(term, whom); },
+                      .last_loss = [this] { return tree_.last_loss(); }});
+  const std::shared_ptr<void> ending(nullptr, [this](void*) { catalog_.vouch_for({}, {}); });
+  const Json witnessed = machine_.loop.ask([&] {
+    const Json* const timeline = tree_.find(timeline_key);
+    return timeline == nullptr ? Json() : *timeline;
+  });
   try {
+    if (!settle_timeline(catalog_, witnessed, record, listing.records)) return;
+    log_line(fmt::format("coordinating, in term {}", term));
+    led_term_ = term;
     reign_(record, listing.records);
   } catch (const Json::exception& damage) {
     return abstain(damage.what());

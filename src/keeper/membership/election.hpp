@@ -69,7 +69,8 @@ class Election {
   [[nodiscard]] bool may_stand(bool leader_is_silent);
   // The catalog's other holders, and then a few more keepers. Never the coordinator.
   [[nodiscard]] Names witness_addresses();
-  [[nodiscard]] std::optional<Names> canvass(std::uint64_t term) const;  // as catalog::Canvass
+  [[nodiscard]] std::optional<Names> canvass(std::uint64_t term,
+                                             catalog::Whom whom) const;  // as catalog::Canvass
   void stand();
   void abstain(const std::string& reason);
   [[nodiscard]] Duration share_of(Duration whole);  // a random one

@@ -8,6 +8,7 @@ namespace {
 
 // Every keeper is sent them. What has lain unused through so many restarts of the catalog is done again.
 constexpr std::size_t most_forebears = 1024;
+constexpr catalog::Timeout beginning_limit = std::chrono::seconds(20);
 
 // Null if there is no such record.
 Json fields_of(const std::vector<catalog::Record>& records, const std::string& key) {
@@ -42,6 +43,27 @@ std::vector<catalog::Write> begin_timeline(const std::vector<catalog::Record>& r
   }
   leader["moment"] = Moment{next.id, last.writes};
   return {{catalog::leader_key, to_text(leader)}, {timeline_key, to_text(next)}};
+}
+
+bool settle_timeline(catalog::Access& catalog, const Json& witnessed, catalog::Record& leadership,
+                     std::vector<catalog::Record>& records) {
+  if (catalog.has_run_on(!witnessed.is_null() && witnessed.at("id") == present_moment(records).timeline))
+    return true;
+  const std::vector<catalog::Write> writes = begin_timeline(records, catalog::Lapse::possible);
+  const catalog::Outcome outcome =
+      catalog.store().commit({{{leadership.key, leadership.version}}, writes}, beginning_limit);
+  if (outcome.status != catalog::Status::ok) return false;
+  for (const auto& [key, value] : writes) {
+    const catalog::Record written{key, value.value(), outcome.version};
+    if (key == leadership.key) leadership = written;
+    const auto place = std::ranges::lower_bound(records, key, {}, &catalog::Record::key);
+    if (place != records.end() && place->key == key) {
+      *place = written;
+    } else {
+      records.insert(place, written);
+    }
+  }
+  return true;
 }
 
 }  // namespace troth::keeper

@@ -387,8 +387,12 @@ void Tree::set_common(const std::string& key, Json value) {
   const Json* old = find(key);
   if (old != nullptr ? *old == value : value.is_null()) return;
   if (key == timeline_key && !root_) job_boards_.forget_versions();
-  if (key.starts_with(member_prefix))
+  if (key.starts_with(member_prefix)) {
     members_ = members_ + (old == nullptr ? 1 : 0) - (value.is_null() ? 1 : 0);
+    if (old != nullptr && old->at("state") != "down" &&
+        (value.is_null() || value.at("state") == "down" || value.at("boot") != old->at("boot")))
+      last_loss_ = now();
+  }
   if (value.is_null()) {
     board_.erase(key);
   } else {

@@ -75,6 +75,8 @@ class Tree final : public TreeRoot {
     return last_rooted_pulse_.path.empty() ? "" : last_rooted_pulse_.path.front();
   }
   [[nodiscard]] double rooted_at() const override { return rooted_at_; }
+  // When the board last ceased to count some keeper's process as alive. From any thread.
+  [[nodiscard]] Instant last_loss() const { return last_loss_; }
   // The coordinator says that it cannot reach the catalog.
   [[nodiscard]] bool ailing() const { return rooted() && pulse_.ailing; }
 
@@ -150,6 +152,7 @@ class Tree final : public TreeRoot {
 
   Json board_ = Json::object();
   std::size_t members_ = 0;
+  std::atomic<Instant> last_loss_{};
   Stamp version_;
   Stamp sent_version_;
   JobBoards job_boards_;

@@ -18,5 +18,8 @@ troth_cluster_test(fences_lost_mail test_lost_mail.py)
 foreach(catalog IN ITEMS Site File Mirror Etcd RunningKeepers)
   troth_cluster_test(fences_timelines_${catalog} test_timelines.py ${catalog}Test)
 endforeach()
+foreach(kind IN ITEMS Stopped Sleeper NoRestore)
+  troth_cluster_test(fences_site_restores_${kind} test_site_restores.py ${kind}Test)
+endforeach()
 # Its test of many held jobs takes minutes, and is run by hand.
 troth_cluster_test(fences_long_lists -m unittest -v test_long_lists -k frame)

@@ -60,7 +60,7 @@ class TimelineCase(EnvoyCase):
         eventually("the catalog has gone back", lambda: self.job(job).get("messages") == 0)
 
 
-class Followers(TimelineCase):
+class Following(TimelineCase):
     def follow(self, job: str) -> "subprocess.Popen[str]":
         return self.start("result", "--dir", self.dir, job, "--follow", "--out", "out")
 
@@ -70,6 +70,8 @@ class Followers(TimelineCase):
         pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
         return subprocess.Popen(command, env=environment, cwd=self.scratch, text=True, **pipes)
 
+
+class Followers(Following):
     def sleep_through(self, fault: Any, follow: Any) -> tuple[int, str]:
         """The follower has the answer to "monday", and hears no more until the job has ended."""
         self.start_cluster()
@@ -107,7 +109,7 @@ class Followers(TimelineCase):
         self.assert_fails_by_name(self.follow_in_python)
 
 
-class Groups(TimelineCase):
+class Dealing(TimelineCase):
     def words(self, past: str) -> list[str]:
         return [f"{past}{index}" for index in range(self.machines)]
 
@@ -148,6 +150,8 @@ class Groups(TimelineCase):
         busy = [status["coordinator"], *status["catalog"]["holders"]]
         return [each for each in status["machines"] if each["state"] == "up" and each["name"] not in busy][-1]
 
+
+class Groups(Dealing):
     def lose_the_message(self) -> str:
         job = self.begin()
         self.back_up()

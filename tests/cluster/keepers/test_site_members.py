@@ -3,10 +3,13 @@
 import base64
 import json
 import os
+import pathlib
 import re
+import shutil
 import signal
+import subprocess
 import unittest
-from typing import Any
+from typing import Any, Callable
 
 from harness import ClusterTest, eventually
 from isolation import isolate
@@ -185,6 +188,37 @@ class DamagedMemberTest(MembersCase):
         self.shift_revisions(receipt, 1)
         self.finish("later")
         self.assert_others_have("later")
+
+
+class MinorityTest(MembersCase):
+    """The keepers are told of one member of three, so they cannot tell a restore from its damage."""
+
+    def test_a_keeper_that_knows_no_better_waits_once_another_has_seen_the_loss(self) -> None:
+        self.up(2, "--etcd-endpoints", self.damaged.url, *self.damaged.files)
+        self.troth("down")
+        self.restart_members(lambda data: shutil.copytree(data, f"{data}-backup"))
+        self.start_keeper()
+        self.troth("ready", "--machines", 1)
+        self.troth("down")
+        self.restart_members(lambda data: (shutil.rmtree(data), os.rename(f"{data}-backup", data)))
+        self.succeed("keeper", "--dir", self.folder("m1"), "--detach")
+        self.troth("ready", "--machines", 1)
+        # It has nobody to tell.
+        port = self.machine("m1")["address"].split(":")[1]
+        block = f"table ip t {{ chain c {{ type filter hook output priority 0; tcp dport {port} reject; }}; }}"
+        subprocess.run(["nft", block], check=True)
+        self.addCleanup(subprocess.run, ["nft", "delete table ip t"], check=True)
+        self.start_keeper()
+        for name in ("m0", "m1"):
+            log = self.folder(name) / "keeper.log"
+            eventually(f"{name} waits", lambda log=log: "only 1 of its 3 members show that" in log.read_text())
+
+    def restart_members(self, change: Callable[[pathlib.Path], object]) -> None:
+        for member in self.members:
+            member.stop()
+        for member in self.members:
+            change(member.keys / str(member.port))
+            member.start(str(member.port))
 
 
 if __name__ == "__main__":
