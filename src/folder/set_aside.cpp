@@ -15,16 +15,16 @@ bool is_key(const std::string& text) {
   return !text.empty() && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
 }
 
-// A segment belongs to the result of its attempt, and any other annex to its life. So does a segment
-// of a done result whose head is away.
+// A segment belongs to the result of its attempt, and any other annex to its life. So does a confirmed
+// segment, while no result of that life is seen.
 void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life) {
   std::map<std::string, KeptFile> by_hash;
   for (const StrayCopy* const copy : of_life) {
     const Stray& stray = copy->stray;
     const bool is_of_life = stray.token.empty() || (entry.result_blob.hash.empty() && !stray.is_provisional);
-    if (!is_of_life && stray.token != entry.token) continue;
+    if (stray.token != entry.token && (!is_of_life || entry.state == "headless")) continue;
     KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
-    if (!stray.token.empty()) entry.segments.insert(stray.blob.hash);
+    if (!stray.is_provisional) entry.confirmed.insert(stray.blob.hash);
     if (stray.is_sound) annex.blobs = {stray.blob};
     annex.copies.push_back({copy->machine, 0, stray.path});
     if (stray.is_damaged) annex.lacking.push_back(copy->machine);
@@ -60,13 +60,27 @@ void claim_emitted(SetAside& entry, const std::vector<const StrayCopy*>& tellers
   }
 }
 
+// The confirmed segments that none of a life's `results` claims, by their attempts.
+std::map<std::string, SetAside> find_headless(const std::map<std::string, SetAside>& results,
+                                              const std::vector<const StrayCopy*>& of_life) {
+  std::map<std::string, SetAside> found;
+  for (const StrayCopy* const copy : of_life) {
+    const Stray& stray = copy->stray;
+    const auto claims = [&](const auto& each) { return each.second.token == stray.token; };
+    if (stray.token.empty() || stray.is_provisional || std::ranges::any_of(results, claims)) continue;
+    const SetAside entry{stray.job + "@" + stray.token, stray.job, stray.life, "headless", {}, {}, stray.token};
+    found.try_emplace(stray.token, entry).first->second.copies.push_back({copy->machine, 0, stray.path});
+  }
+  return found;
+}
+
 }  // namespace
 
 // A copy that is made again has no provisional mark, so nothing that is unconfirmed gets one.
 std::vector<KeptFile> SetAside::kept_files() const {
   std::vector<KeptFile> files = annexes;
   if (state == "unconfirmed")
-    std::erase_if(files, [this](const KeptFile& file) { return segments.contains(file.blobs.front().hash); });
+    std::erase_if(files, [this](const KeptFile& file) { return !confirmed.contains(file.blobs.front().hash); });
   if (state == "done") files.push_back({{result_blob}, copies, damaged});
   return files;
 }
@@ -123,11 +137,17 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
   std::vector<SetAside> entries;
   for (auto& [life, own] : lives) {
     if (own.size() > 1) own.erase("");
+    std::map<std::string, SetAside> headless;
+    if (!own.contains("")) headless = find_headless(own, annexes[life.second]);
     for (auto& [hash, entry] : own) {
-      if (own.size() > 1) entry.name = name_result(entry.id, "", hash);
+      if (own.size() + headless.size() > 1) entry.name = name_result(entry.id, "", hash);
       if (entry.state == "unlisted") entry.name += unlisted_mark;
       claim_annexes(entry, annexes[entry.life]);
       claim_emitted(entry, hash.empty() ? annexes[entry.life] : results[hash]);
+      entries.push_back(std::move(entry));
+    }
+    for (auto& [token, entry] : headless) {
+      claim_annexes(entry, annexes[entry.life]);
       entries.push_back(std::move(entry));
     }
   }
@@ -147,6 +167,8 @@ std::string lack_of_result(const SetAside& entry) {
         "deleted",
         entry.name, entry.id);
   }
+  if (entry.state == "headless")
+    return entry.name + " is only part of a result; start the machines that have the rest";
   return entry.result_blob.hash.empty() ? "the catalog lost job " + entry.name + " before it had ended" : "";
 }
 

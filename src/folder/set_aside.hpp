@@ -1,8 +1,8 @@
 // What machines keep of jobs that the catalog does not know, as after a restore or a split, and the results,
 // messages and emitted files that its record of a job lacks. All of it stays until `troth delete` names it.
 //
-// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out. Letters that are unlisted
-// are ID@LIFE-0, so that they are never taken for their job.
+// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out, or ID@TOKEN for the segments
+// of such a result alone. Letters that are unlisted are ID@LIFE-0, so that they are never taken for their job.
 #pragma once
 
 #include "folder/leftovers.hpp"
@@ -19,8 +19,9 @@ struct SetAside {
   std::string name;
   std::string id;
   std::string life;  // "" if it is not known
-  // "done"; "unconfirmed" if no holder heard that its job was; "unfinished", with no result; or "unlisted",
-  // for the messages and emitted files of a job that the catalog has, which go with that job
+  // "done"; "unconfirmed" if no holder heard that its job was; "unfinished", with no result; "headless", for
+  // the segments of a done result whose head is away, beside another result; or "unlisted", for the messages
+  // and emitted files of a job that the catalog has, which go with that job
   std::string state;
   Blob result_blob;
   std::vector<Copy> copies;
@@ -29,7 +30,7 @@ struct SetAside {
   Names damaged;                        // those machines of `copies` whose result is
   bool is_life_sure = false;            // it has passed a checksum
   bool is_being_read = false;           // so it yet may
-  std::set<std::string> segments{};     // the hashes of the annexes that are no letters
+  std::set<std::string> confirmed{};    // the hashes of the annexes that a holder has with no mark
   std::vector<EmittedAnnex> emitted{};  // with a result, only those that it names
   bool may_have_more_emitted = false;   // once its files have been read
   std::map<std::string, std::string>
@@ -63,8 +64,8 @@ struct StrayCopy {
   Stray stray;
   bool life_is_listed = false;  // so ID@LIFE means the catalog's job
 };
-// One entry for each result, and for each life that has none. A segment of a life that the catalog lists
-// counts only as part of a result.
+// One entry for each result, and for each life that has none. Every confirmed file is in one. An unconfirmed
+// segment of a life that the catalog lists counts only as part of a result.
 [[nodiscard]] std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays);
 
 [[nodiscard]] Names names_of(const std::vector<SetAside>& entries);
