@@ -13,6 +13,16 @@ constexpr Timeout first_canvass_patience{15000};
 constexpr std::size_t least_release_ticks = 3;
 constexpr std::size_t jobs_for_each_further_tick = 500;
 
+using LifeAndHash = std::pair<std::string, std::string>;
+
+std::set<LifeAndHash> confirmed_among(const std::vector<StrayCopy>& copies) {
+  std::set<LifeAndHash> confirmed;
+  for (const StrayCopy& copy : copies) {
+    if (!copy.stray.is_provisional) confirmed.emplace(copy.stray.life, copy.stray.blob.hash);
+  }
+  return confirmed;
+}
+
 }  // namespace
 
 Repairer::Repairer(Leadership& leadership, const Jobs& jobs, const Deletions& deleted, Inventory& inventory)
@@ -40,7 +50,9 @@ void Repairer::advance() {
     if (has_concluded) note_unwanted();
     return !job.repairing();
   });
-  if (copier_.advance()) note_unwanted();  // so that machines report the new copies
+  for (SetAsideCopier* const copier : {&copier_, &marked_copier_}) {
+    if (copier->advance()) note_unwanted();  // so that machines report the new copies
+  }
   if (is_inventory_due_) take_inventory();
   if (!last_visited_) return;
   auto next = jobs_.upper_bound(*last_visited_);
@@ -92,6 +104,7 @@ void Repairer::guard_set_aside() {
   // One of the copies may have been lost since its machine reported it.
   if (std::exchange(guarded_version_, roster.version()) != roster.version() && !entries.empty())
     note_unwanted();
+  marked_copier_.take(marked_files());
   // A machine that is yet to report may have the second copy.
   if (awaits_any()) return;
   canvass_ends_.reset();
@@ -411,35 +424,47 @@ void Repairer::list_missed(const Json& receipts, Account& account) const {
   list_missed_jobs(receipts, std::move(traces), known, deleted_, unheard, account);
 }
 
-// A holder may have missed the word to take its mark off, and the catalog may have lost that word since. So a
-// marked copy is confirmed if any other is, and may be so while a machine that is down has not been heard.
-void Repairer::list_set_aside(Account& account) {
-  std::vector<StrayCopy> copies = find_strays([this](Stray stray) {
+std::vector<StrayCopy> Repairer::find_strays_marked_or_not() const {
+  return find_strays([this](Stray stray) {
     stray.is_provisional = false;
     return is_set_aside(stray);
   });
-  std::set<std::pair<std::string, std::string>> confirmed;  // lives and hashes
-  for (const StrayCopy& copy : copies) {
-    if (!copy.stray.is_provisional) confirmed.emplace(copy.stray.life, copy.stray.blob.hash);
-  }
-  const Roster::Entries& entries = leadership_.roster.entries();
-  for (StrayCopy& copy : copies) {
-    Stray& stray = copy.stray;
-    if (!stray.is_provisional || !account.machines().contains(copy.machine)) continue;
-    stray.is_provisional = !confirmed.contains({stray.life, stray.blob.hash});
-    const Job* const job = job_of(stray);
-    if (!stray.is_provisional || account.are_dead() || (job != nullptr && !job->record().may_have_lost_past))
+}
+
+// The holder that has heard of it may be away, and unknown to a catalog that has gone back.
+std::vector<SetAside> Repairer::marked_files() const {
+  const std::vector<StrayCopy> copies = find_strays_marked_or_not();
+  const std::set<LifeAndHash> confirmed = confirmed_among(copies);
+  std::map<std::pair<std::string, std::string>, std::map<std::string, KeptFile>> lives;
+  for (const auto& [machine, stray, life_is_listed] : copies) {
+    if (confirmed.contains({stray.life, stray.blob.hash}) || stray.is_damaged ||
+        (life_is_listed && !job_of(stray)->record().may_have_lost_past))
       continue;
-    const auto away = std::ranges::find_if(entries, [this](const auto& each) {
-      return each.second.state == "down" && may_keep_unshown(each.first);
-    });
-    if (away == entries.end()) continue;
-    Need need = Lot{stray.job, stray.life}.need_of({copy.machine});
-    need.detail = away->first + " may have its other copy; start it, or use troth forget";
-    account.enter(std::move(need));
+    KeptFile& file = lives[{stray.job, stray.life}][stray.blob.hash];
+    if (file.blobs.empty() || stray.is_sound) file.blobs = {stray.blob};
+    file.copies.push_back({machine, 0, stray.path});
+  }
+  std::vector<SetAside> entries;
+  for (auto& [life, files] : lives) {
+    SetAside& entry = entries.emplace_back(SetAside{.name = life.first, .id = life.first, .life = life.second});
+    for (auto& [hash, file] : files) entry.annexes.push_back(std::move(file));
+  }
+  return entries;
+}
+
+// A holder may have missed the word to take its mark off, and the catalog may have lost that word since. So a
+// marked copy is confirmed if any other is, and otherwise is copied with its mark.
+void Repairer::list_set_aside(Account& account) {
+  std::vector<StrayCopy> copies = find_strays_marked_or_not();
+  const std::set<LifeAndHash> confirmed = confirmed_among(copies);
+  for (auto& [machine, stray, life_is_listed] : copies) {
+    if (account.machines().contains(machine) && confirmed.contains({stray.life, stray.blob.hash}))
+      stray.is_provisional = false;
   }
   std::erase_if(copies, [this](const StrayCopy& copy) { return !is_set_aside(copy.stray); });
   copier_.list_needs(group_strays(copies), unheard_in(account), account);
+  if (!account.are_dead() && account.parting() != Parting::halt)
+    marked_copier_.list_needs(marked_files(), {}, account);
 }
 
 void Repairer::list_needs(Account& account) {

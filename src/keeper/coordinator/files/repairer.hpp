@@ -93,6 +93,10 @@ class Repairer {
   [[nodiscard]] const std::vector<Stray>* strays_on(
       const Roster::Entry& entry) const;  // null until it answers
   [[nodiscard]] std::vector<StrayCopy> find_strays(const std::function<bool(const Stray&)>& counts) const;
+  // The copies that would be set aside but for their marks, or are so.
+  [[nodiscard]] std::vector<StrayCopy> find_strays_marked_or_not() const;
+  // Those that no machine has shown without a mark, and that may yet have been confirmed. One for each life.
+  [[nodiscard]] std::vector<SetAside> marked_files() const;
   void list_set_aside(Account& account);
   [[nodiscard]] Names spent_among(const Told& told) const;
   [[nodiscard]] Lives take_revived(Told& told) const;
@@ -133,7 +137,8 @@ class Repairer {
   std::set<std::string> confirmed_;           // the hashes of such results and their segments
   std::set<std::string> once_superseded_;     // those that folders had from earlier coordinators
   std::set<std::string> remade_;              // those, or deleted ones, with which their jobs are done
-  SetAsideCopier copier_{leadership_};
+  SetAsideCopier copier_{leadership_, false};
+  SetAsideCopier marked_copier_{leadership_, true};
   std::uint64_t guarded_version_ = 0;  // of the roster
   std::optional<Instant> canvass_ends_;
   std::string last_told_;

@@ -15,10 +15,16 @@ bool SetAsideCopier::lacks_a_copy(const KeptFile& file) const {
 
 void SetAsideCopier::begin_repairs(const SetAside& entry, const std::vector<KeptFile>& files) {
   const auto begin = [&](const KeptFile& batch) {
-    const auto repair = std::make_shared<Repair>(Repair{
-        std::make_unique<BlobReplicator>(
-            leadership_, BlobReplicator::Charge{entry.id, entry.life, batch.blobs, true, batch.copies}),
-        batch.blobs.size()});
+    const auto marked = std::make_shared<std::set<std::string>>();
+    if (keeps_marks_) std::ranges::transform(batch.blobs, std::inserter(*marked, marked->end()), &Blob::hash);
+    const BlobReplicator::Charge charge{.job = entry.id,
+                                        .life = entry.life,
+                                        .blobs = batch.blobs,
+                                        .is_result = true,
+                                        .copies = batch.copies,
+                                        .unrecorded = marked};
+    const auto repair = std::make_shared<Repair>(
+        Repair{std::make_unique<BlobReplicator>(leadership_, charge), batch.blobs.size()});
     for (const Blob& blob : batch.blobs) repair_by_hash_[blob.hash] = repair;
     repairs_.push_back(repair);
   };
@@ -47,7 +53,7 @@ void SetAsideCopier::take(const std::vector<SetAside>& entries) {
     std::vector<KeptFile> files = entry.kept_files();
     std::erase_if(files, [&](const KeptFile& file) {
       const auto known = repair_by_hash_.find(*present.insert(file.blobs.front().hash).first);
-      return !lacks_a_copy(file) && (known == repair_by_hash_.end() || !known->second->is_in_account);
+      return (keeps_marks_ || !lacks_a_copy(file)) && (known == repair_by_hash_.end() || !known->second->is_in_account);
     });
     begin_repairs(entry, files);
     for (const KeptFile& file : files) wanted.insert(file.blobs.front().hash);
@@ -69,8 +75,10 @@ void SetAsideCopier::list_needs(const std::vector<SetAside>& entries, const Name
     begin_repairs(entry, files);
     std::set<std::pair<const Repair*, Names>> entered;
     for (const KeptFile& file : files) {
-      Need need{entry.state == "unlisted" ? Need::Kind::letters : Need::Kind::set_aside, entry.name,
-                machines_of(file.copies)};
+      Need need{keeps_marks_                ? Need::Kind::marked
+                : entry.state == "unlisted" ? Need::Kind::letters
+                                            : Need::Kind::set_aside,
+                entry.name, machines_of(file.copies)};
       Repair& repair = repair_of(file);
       if (!entered.emplace(&repair, need.holders).second) continue;
       std::ranges::copy(unheard, std::back_inserter(need.holders));

@@ -9,7 +9,9 @@ namespace troth::keeper {
 
 class SetAsideCopier {
  public:
-  explicit SetAsideCopier(Leadership& leadership) : leadership_(leadership) {}
+  // With `keeps_marks` it is for files that are marked as provisional. Their new copies are marked too, and
+  // are made only for the account.
+  SetAsideCopier(Leadership& leadership, bool keeps_marks) : leadership_(leadership), keeps_marks_(keeps_marks) {}
 
   // `entries` are all that is set aside now.
   void take(const std::vector<SetAside>& entries);
@@ -37,6 +39,7 @@ class SetAsideCopier {
   }
 
   Leadership& leadership_;
+  const bool keeps_marks_;
   std::map<std::string, std::shared_ptr<Repair>> repair_by_hash_;
   std::vector<std::shared_ptr<Repair>> repairs_;  // the same, each once
   std::set<std::string> missed_;                  // the hashes of files that have held up a batch

@@ -33,6 +33,8 @@ std::string Need::describe() const {
       return fmt::format("the messages and emitted files of job {} must be copied{}", owner, more);
     case Kind::set_aside:
       return fmt::format("{}, which is set aside, must be copied{}", owner, more);
+    case Kind::marked:
+      return fmt::format("a file of job {}, which may have been confirmed, must be copied{}", owner, more);
     case Kind::unheard:
       return "the machines are being asked what they keep";
   }

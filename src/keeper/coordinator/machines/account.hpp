@@ -28,6 +28,7 @@ struct Need {
     result,
     letters,
     set_aside,
+    marked,  // as provisional, though a catalog that has gone back may have had it
     unheard,
   };
 
