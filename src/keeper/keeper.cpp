@@ -32,6 +32,8 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr std::size_t remembered_peers = 8;
+constexpr int undrained_status = 3;
+constexpr const char* undrained_advice = "this machine has not been drained, so keep its disk";
 
 // `--machines` may be given to every machine, and to one that returns with an empty disk. Only the first of
 // the --join addresses founds the cluster, and only if none of the others is in one already.
@@ -166,10 +168,11 @@ class Keeper {
       abandoned ? discard(machine_.checkpoints.root())
                 : (void)fs::remove(machine_.checkpoints.root(), not_empty);
     }
+    if (notice_.is_disk_needed()) log_line(undrained_advice);
     log_line("stopped");
     flush_log();
     if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);
-    ::_exit(refusal_.empty() ? 0 : 1);
+    ::_exit(!refusal_.empty() ? 1 : notice_.is_disk_needed() ? undrained_status : 0);
   }
 
  private:

@@ -169,10 +169,11 @@ void Faults::drain(Machine& machine) {
   if (keeper != nullptr) schedule(keeper->process, {}, [keeper, grace] { keeper->give_notice(grace); });
   for (const Instant end = now() + grace; keeper != nullptr && machine.keeper == keeper && now() < end;
        sleep_for(200ms)) {
-    if (!keeper->is_let_go()) continue;
-    if (count_staying() == 0)
-      break;  // if every machine has notice, nothing moves, and their disks are to be kept
-    cluster_.monitor.on_let_go(machine, count_staying());
+    if (!keeper->end()) continue;
+    // An operator who knows that one machine stays may do with its copies alone.
+    const bool is_drained = keeper->end() == Leaver::Stage::drained;
+    if (!is_drained && (keeper->end() == Leaver::Stage::halted || count_staying() == 0)) break;
+    cluster_.monitor.on_let_go(machine, is_drained ? 2 : 1);
     return destroy(machine);
   }
   leaving_.erase(machine.name);

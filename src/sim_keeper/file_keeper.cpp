@@ -95,6 +95,11 @@ Json FileKeeper::release(const Json& request, const std::string& boot) {
                                    : strays.push_back(stray);
     }
     answer = {{"strays", strays}, {"complete", true}};
+    if (request.contains("closes") && intake.close()) {
+      Names stores;
+      for (const auto& [job, part] : machine_.disk.parts) stores.push_back(job);
+      answer["last_stakes"] = stores;
+    }
   }
   if (request.contains("present") && request.at("boot") == boot) {
     for (const std::string& life : request["present"].get<Lives>().each()) spent_.note_present(life, term);

@@ -3,6 +3,7 @@
 
 #include "folder/spent_inputs.hpp"
 #include "folder/timeline_fence.hpp"
+#include "keeper/machine/intake.hpp"
 #include "sim_keeper/network.hpp"
 
 namespace troth::keeper::simulated {
@@ -27,6 +28,7 @@ class FileKeeper {
   void note_done(const std::string& job, const std::vector<Blob>& blobs);
 
   TimelineFence fence;
+  Intake intake;
 
  private:
   void keep_one(const KeepRequest& request, const Blob& blob, const Names& sources);

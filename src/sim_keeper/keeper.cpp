@@ -56,8 +56,8 @@ void Keeper::on_board(const Names& keys) {
   const Json* const leavers = board.find(departures_key);
   const Leaver own = leavers == nullptr ? Leaver() : leavers->value(self.name, Leaver());
   office.leaves = report_.notice_seconds > 0 || own.boot == self.boot;
-  is_let_go_ =
-      is_let_go_ || (report_.notice_seconds > 0 && own.boot == self.boot && own.stage == Leaver::Stage::free);
+  if (report_.notice_seconds > 0 && own.boot == self.boot && own.may_stop() && end_ != Leaver::Stage::drained)
+    end_ = own.stage;
 }
 
 void Keeper::follow(const std::string& id) {
@@ -140,6 +140,10 @@ void Keeper::give_notice(Duration grace) {
   report_soon();
 }
 
+void Keeper::require_undrained() const {
+  if (end_ == Leaver::Stage::drained) violation("G7: " + self.name + " has taken a copy after it was drained");
+}
+
 void Keeper::note_damage() {
   ++report_.damage;
   report_soon();
@@ -185,7 +189,13 @@ Json Keeper::serve(const Json& request) {
          const FilePointer file = own.files.find(asked.at("hash"));
          return file ? Json{{"bytes", file->bytes}, {"header", file->header}} : Json::object();
        }},
-      {"keep", [](Keeper& own, const Json& asked) { return own.files.keep(asked); }},
+      {"keep",
+       [](Keeper& own, const Json& asked) {
+         const auto arrival = own.files.intake.admit();
+         Json answer = own.files.keep(asked);
+         own.require_undrained();
+         return answer;
+       }},
       {"release", [](Keeper& own, const Json& asked) { return own.files.release(asked, own.self.boot); }},
       {"note_accepted",
        [](Keeper& own, const Json& asked) {
@@ -199,7 +209,9 @@ Json Keeper::serve(const Json& request) {
        }},
       {"copy",
        [](Keeper& own, const Json& asked) {
+         const auto arrival = own.files.intake.admit();
          own.parts.add(asked.at("job"), asked.at("attempt"), asked.at("part"));
+         own.require_undrained();
          return Json::object();
        }},
       {"give_part",

@@ -21,8 +21,8 @@ class Keeper {
   // On a thread of its process. It may block, and throws to refuse.
   [[nodiscard]] Json serve(const Json& request);
   void give_notice(Duration grace);
-  // The coordinator has said that it may stop.
-  [[nodiscard]] bool is_let_go() const { return is_let_go_; }
+  // The stage with which the coordinator has said that it may stop, if it has.
+  [[nodiscard]] std::optional<Leaver::Stage> end() const { return end_; }
   // It has found that a kept file is gone.
   void note_damage();
 
@@ -55,13 +55,14 @@ class Keeper {
   void stop_attempt(const std::string& id, bool at_once);
   void linger(const std::string& id, const Attempt& attempt);
   void stop_lingerer(Job& job);
+  void require_undrained() const;
   void send_report();
   [[nodiscard]] Tallies tallies() const;
 
   Report report_{.member = self};
   Deferred reporter_{loop, [this] { send_report(); }};
   std::map<std::string, Job> jobs_;
-  bool is_let_go_ = false;
+  std::optional<Leaver::Stage> end_;
 };
 
 }  // namespace troth::keeper::simulated

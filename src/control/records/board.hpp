@@ -22,11 +22,22 @@ inline constexpr const char* catalog_key = "catalog";
 inline constexpr const char* departures_key = "departures";
 
 struct Leaver {
-  // free: it may stop. halting: every machine has notice.
-  enum class Stage { retiring, draining, free, replaced, halting };
+  enum class Stage {
+    retiring,
+    draining,
+    drained,  // two machines that stay have all that it had, so its disk may be destroyed
+    replaced,
+    halting,   // every machine has notice
+    halted,    // and the jobs have saved their work
+    relieved,  // the one machine that stays has all that it had
+  };
 
   std::string boot;
   Stage stage = Stage::retiring;
+
+  [[nodiscard]] bool may_stop() const {
+    return stage == Stage::drained || stage == Stage::halted || stage == Stage::relieved;
+  }
 };
 TROTH_JSON(Leaver, boot, stage)
 

@@ -11,6 +11,7 @@
 #include "folder/timeline_fence.hpp"
 #include "keeper/machine/annex_notes.hpp"
 #include "keeper/machine/domain_process.hpp"
+#include "keeper/machine/intake.hpp"
 #include "keeper/machine/join_probe.hpp"
 #include "keeper/machine/leader_hint.hpp"
 #include "keeper/machine/stall_watch.hpp"
@@ -34,6 +35,7 @@ struct Machine {
   JoinProbe join_probe;
   DiskWatch disk;
   BlobStore blobs{self.dir, tls, disk};
+  Intake intake;
   SpentInputs spent_inputs;
   TimelineFence fence;
   CheckpointStore checkpoints;

@@ -75,16 +75,16 @@ void EventLog::note_member(const std::string& name, const Json* value, double at
 
 void EventLog::note_departures(const Json& leavers, double at) {
   for (const auto& [name, leaver] : leavers.get<std::map<std::string, Leaver>>()) {
-    if (leaver.stage != Leaver::Stage::draining && leaver.stage != Leaver::Stage::free) continue;
+    if (leaver.stage != Leaver::Stage::draining && !leaver.may_stop()) continue;
     Leaver& known = noticed_[name];
     if (known.boot != leaver.boot) add({at, "drain", {name}, 1, "had notice"});
-    if (known.boot != leaver.boot || leaver.stage == Leaver::Stage::free) known = leaver;
+    if (known.boot != leaver.boot || leaver.may_stop()) known = leaver;
   }
 }
 
 bool EventLog::has_drained(const std::string& name) const {
   const auto leaver = noticed_.find(name);
-  return leaver != noticed_.end() && leaver->second.stage == Leaver::Stage::free &&
+  return leaver != noticed_.end() && leaver->second.stage == Leaver::Stage::drained &&
          leaver->second.boot == members_.at(name).boot;
 }
 

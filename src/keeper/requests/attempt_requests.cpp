@@ -63,6 +63,7 @@ void add_shelter_requests(RequestTable& table, Machine& machine, Supervisor& sup
   });
   table.add("shelter_part", [&](const Json& request) -> Json {
     const std::string job = plain_name(request.at("job"));
+    const auto arrival = machine.intake.admit();
     const GroupCopy copy =
         shelter_group_part(machine, job, request.at("life"), request.at("sources"), request.at("part"));
     machine.loop.ask([&] { supervisor.note_stake(job); });
@@ -97,6 +98,7 @@ void add_attempt_requests(RequestTable& table, Machine& machine, Tree& tree, Sup
 
   table.add_exchange("copy", [&](Connection& sender, const Json& request) {
     machine.require_disk();
+    const auto arrival = machine.intake.admit();
     machine.checkpoints.receive(sender, request);
   });
   table.add("give_part", std::bind_front(give_part, std::ref(machine)));

@@ -62,6 +62,7 @@ FileRequests::FileRequests(RequestTable& table, Machine& machine, Tree& tree, ca
 
 Json FileRequests::keep(const KeepRequest& request) {
   machine_.require_disk();
+  const auto arrival = machine_.intake.admit();
   const Stamp stamp{machine_.fence.admit(request.timeline, request.stamp.term), request.stamp.serial};
   Names sources = request.sources;
   std::erase(sources, machine_.self.address);
@@ -149,6 +150,7 @@ Json FileRequests::release(const Json& request) {
   Json answer = Json::object();
   // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
   if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
+    const bool is_last_word = request.contains("closes") && machine_.intake.close();
     Sorting sorting = sort_kept(machine_.dir(), machine_.blobs.kept_files(), request.get<Evidence>());
     for (Stray& stray : sorting.strays) {
       const std::optional<bool> is_sound = machine_.blobs.was_sound(stray.path);
@@ -162,6 +164,7 @@ Json FileRequests::release(const Json& request) {
       drop_idle_marks(machine_.dir(), request["wanted"]);
     if (removed) machine_.spent_inputs.note_released(request.at("settled"));
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
+    if (is_last_word) answer["last_stakes"] = machine_.checkpoints.jobs();
   }
   // A disk that is full must still say what it keeps.
   try {

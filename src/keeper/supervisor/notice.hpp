@@ -16,6 +16,8 @@ class Notice {
   void give();
   void follow_board();
   void tick();
+  // It has had notice, and is stopping without the word that others have all that it had.
+  [[nodiscard]] bool is_disk_needed() const { return given_ && !is_drained_; }
 
  private:
   [[nodiscard]] bool may_be_needed() const;
@@ -26,6 +28,7 @@ class Notice {
   Supervisor& supervisor_;
   catalog::Service& catalog_;
   bool given_ = false;
+  bool is_drained_ = false;
   bool all_halt_ = false;  // by the last word of a coordinator
   Instant hopes_until_;    // for a coordinator that reaches the catalog
 };

@@ -84,6 +84,11 @@ void Job::list_needs(Account& account) {
   whole.is_being_checked = account.parting() == Parting::forget && shelter_.version != roster.version();
   whole.may_spread = !current_ && shelter_.version != roster.version();
   whole.is_settled = writes_ == 0 && whole.holders.empty();
+  // One that leaves may have been given parts that no record names, or be about to be.
+  if (!has_checkpoint && !account.are_dead() && (current_ || shelter_.version != roster.version())) {
+    std::ranges::copy(roster.leavers_with_stake(id), std::back_inserter(whole.holders));
+    if (mover_) std::ranges::copy(mover_->charge().targets, std::back_inserter(whole.holders));
+  }
   if (shelter_.holders.empty()) account.enter(whole);
   for (const Names& holders : shelter_.holders) {
     Need part = whole;

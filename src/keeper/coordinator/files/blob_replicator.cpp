@@ -122,6 +122,10 @@ void BlobReplicator::list_need(Account& account, Need need) {
       return roster.is_up(name) && roster.find(name)->report.keeps_files;
     });
   }
+  // A try that is under way may have made a copy on any of its candidates.
+  if (try_ && !account.are_dead()) {
+    for (const Candidate& candidate : try_->candidates) need.holders.push_back(candidate.member.name);
+  }
   // The next try asks those that leave.
   if (charge_.recorded && out_of_reach() && judged_version_ != roster.version() && !account.are_dead())
     std::ranges::copy(account.machines(), std::back_inserter(need.holders));

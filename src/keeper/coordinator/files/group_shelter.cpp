@@ -45,7 +45,7 @@ GroupShelter::GroupShelter(Leadership& leadership, const Job& job, bool is_inher
 std::string GroupShelter::standing_of(const Sites& sites, const std::string& machine) {
   const auto site = sites.find(machine);
   if (site == sites.end()) return "";
-  return fmt::format("{} {} {}", site->second.member.boot, site->second.stays, site->second.is_in_crew);
+  return fmt::format("{} {} {} {}", site->second.member.boot, site->second.stays, site->second.is_in_crew, site->second.is_closed);
 }
 
 GroupShelter::Latest GroupShelter::latest_in(const Stocks& stocks) {
@@ -73,13 +73,13 @@ GroupShelter::Sites GroupShelter::survey(bool whole) const {
     const bool has_stake = std::ranges::binary_search(entry.report.stakes, id);
     if (entry.state == "up" && (whole || has_stake || stocks_.contains(name)))
       sites[name] = {entry.report.member, leadership_.roster.stays(name), crew.boots.contains(name),
-                     has_stake};
+                     has_stake, leadership_.roster.is_closed(name)};
   }
   return sites;
 }
 
 bool GroupShelter::is_idle() const {
-  return !has_groups_ && !leadership_.roster.has_leaver_with_stake(job_.record().submission.id);
+  return !has_groups_ && leadership_.roster.leavers_with_stake(job_.record().submission.id).empty();
 }
 
 Names GroupShelter::unheard(const Sites& sites) const {

@@ -35,6 +35,7 @@ class GroupShelter {
     bool stays = false;
     bool is_in_crew = false;
     bool has_stake = false;
+    bool is_closed = false;
   };
   using Sites = std::map<std::string, Site>;  // the machines that are up
   struct Stock {

@@ -561,7 +561,8 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     }
     // One that has lost its last file must take back what it has shown.
     const bool may_have_any = entry.report.keeps_files || (told.strays && !told.strays->empty());
-    if (may_have_any && std::exchange(told.version, version_) != version_) {
+    if (leadership_.roster.is_free(name) && !leadership_.roster.is_closed(name)) request["closes"] = true;
+    if ((may_have_any && std::exchange(told.version, version_) != version_) || request.contains("closes")) {
       Names wanted;
       for (const auto& [id, job] : jobs_) {
         if (!deleted_.lives.contains(job->record().life)) job->list_kept(name, wanted);
@@ -618,6 +619,7 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
   if (!answer.contains("strays")) return;
   is_inventory_due_ = is_inventory_due_ || (!told.strays && !strays.empty());
   told.strays = std::move(strays);
+  if (answer.contains("last_stakes")) leadership_.roster.note_closed(machine, told.boot, answer["last_stakes"]);
   for (const Stray& stray : *told.strays) {
     const bool is_not_its_jobs = job_of(stray) != nullptr && is_set_aside(stray);
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))

@@ -55,7 +55,7 @@ Departures::Departures(Leadership& leadership, const Jobs& jobs, const JobsBySeq
   for (const auto& [name, entry] : listed->items()) {
     const Leaver leaver = entry;
     if (leaver.stage == Leaver::Stage::replaced) replaced_.insert(name);
-    if (leaver.stage == Leaver::Stage::free) roster.note_free(leaver.boot);
+    if (leaver.may_stop()) roster.note_free(leaver.boot);
     if (leaver.stage == Leaver::Stage::retiring && known_.contains(name)) roster.retire(name, true);
     if (leaver.stage != Leaver::Stage::retiring && !leaver.boot.empty()) noticed_[name] = leaver.boot;
   }
@@ -229,14 +229,16 @@ void Departures::list_duties(Account& drained) const {
 Account Departures::account_for(Parting parting, const Names& machines) {
   take_census();
   // A machine that is forgotten is no reason to wait for one that is leaving, which waits for its own files.
-  const auto is_up = parting == Parting::forget ? &Roster::is_up : &Roster::stays;
+  const auto is_up = [parting, &roster = leadership_.roster](const std::string& name) {
+    return parting == Parting::forget ? roster.is_up(name) && !roster.is_free(name) : roster.stays(name);
+  };
   const auto failure_domain_of = [&roster = leadership_.roster](const std::string& name) {
     const Roster::Entry* const entry = roster.find(name);
     return entry == nullptr ? "" : entry->report.member.failure_domain;
   };
   Account account(
       parting, machines,
-      {remaining_, std::bind_front(is_up, &leadership_.roster), remaining_domains_, failure_domain_of});
+      {remaining_, is_up, remaining_domains_, failure_domain_of});
   for (const auto& [sequence, job] : active_) list_readings(*job, account);
   if (parting == Parting::retire && !trials_) trials_.emplace(leadership_);
   // A busy cluster always has a new job that is yet to start.
@@ -273,11 +275,20 @@ void Departures::release_drained() {
   }
   if (drained.empty()) return;
   const Account account = account_for(all_halt() ? Parting::halt : Parting::drain, drained);
+  bool awaits_last_word = false;
   for (const std::string& name : drained) {
+    using Stage = Leaver::Stage;
+    Leaving& own = leaving_.at(name);
     const Need* const need = account.need_of(name);
-    if (need == nullptr) leadership_.roster.note_free(leaving_.at(name).boot);
-    leaving_.at(name).need = need == nullptr ? "" : need->describe();
+    own.need = need == nullptr ? "" : need->describe();
+    if (need != nullptr) continue;
+    leadership_.roster.note_free(own.boot);
+    own.end = all_halt() ? Stage::halted : remaining_ < 2 ? Stage::relieved : Stage::drained;
+    if (own.end != Stage::drained || leadership_.roster.is_closed(name)) continue;
+    own.need = "it is being asked what it keeps";
+    awaits_last_word = true;
   }
+  if (awaits_last_word) repairer_.release_files();
 }
 
 void Departures::drop_dead() {
@@ -368,7 +379,7 @@ void Departures::tick() {
       if (all_halt()) listed[name] = Leaver{leaver.boot, halting};
       continue;
     }
-    listed[name] = Leaver{leaver.boot, !leaver.cut_by ? retiring : leaver.need.empty() ? free : draining};
+    listed[name] = Leaver{leaver.boot, !leaver.cut_by ? retiring : leaver.need.empty() ? leaver.end : draining};
   }
   leadership_.tree.publish(departures_key, std::move(listed));
 }

@@ -5,8 +5,9 @@
 // them, while the Repairer copies their files and the catalog replaces its members. A new coordinator ends
 // every attempt, so one that is leaving has every job make its cut, starts none, and resigns.
 //
-// The disk of a machine that has been let go may be destroyed, and account_for() alone lets one go. Nothing
-// here is in the catalog: the next coordinator learns who is leaving from the reports and the board.
+// The disk of a machine that has been let go may be destroyed, and account_for() alone lets one go. A drain
+// needs its word twice: the machine then refuses copies and says what it has, and the second rests on that.
+// Nothing here is in the catalog: the next coordinator learns who is leaving from the reports and the board.
 #pragma once
 
 #include "keeper/coordinator/files/checkpoint_patrol.hpp"
@@ -43,6 +44,7 @@ class Departures {
     std::string boot;
     std::optional<Instant> cut_by;  // if it has had notice
     std::string need = "it has just had notice";
+    Leaver::Stage end = Leaver::Stage::halted;  // once there is no need
     std::uint64_t last_job = 0;  // the sequence of the latest that was submitted before it began to leave
   };
 

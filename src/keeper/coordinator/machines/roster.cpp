@@ -85,6 +85,7 @@ void Roster::on_report(const Report& report) {
   const std::string& name = report.member.name;
   Entry& entry = entries_[name];
   const Report before = std::exchange(entry.report, report);
+  add_last_stakes(entry.report);
   const bool is_new_founder =
       !report.member.founds_at.empty() && founders_.insert(report.member.founds_at).second;
   if (is_new_founder || before.member.address != report.member.address ||
@@ -398,6 +399,31 @@ bool Roster::let_go(const std::string& name) {
   return departure_.saved;
 }
 
+bool Roster::is_free(const std::string& name) const {
+  return find(name) != nullptr && free_boots_.contains(find(name)->report.member.boot);
+}
+
+void Roster::note_closed(const std::string& name, const std::string& boot, const Names& stores) {
+  if (find(name) == nullptr) return;
+  std::ranges::transform(stores, std::back_inserter(last_stakes_[boot]), job_of);
+  add_last_stakes(entries_.at(name).report);
+  ++version_;
+  on_change_();
+}
+
+bool Roster::is_closed(const std::string& name) const {
+  return find(name) != nullptr && last_stakes_.contains(find(name)->report.member.boot);
+}
+
+// A report may be older than its machine's last word.
+void Roster::add_last_stakes(Report& report) const {
+  const auto last = last_stakes_.find(report.member.boot);
+  if (last == last_stakes_.end()) return;
+  std::set stakes(report.stakes.begin(), report.stakes.end());
+  stakes.insert(last->second.begin(), last->second.end());
+  report.stakes.assign(stakes.begin(), stakes.end());
+}
+
 bool Roster::is_retiring(const std::string& name) const {
   const Entry* entry = find(name);
   return retiring_.contains(name) || (entry != nullptr && entry->has_notice());
@@ -405,9 +431,7 @@ bool Roster::is_retiring(const std::string& name) const {
 
 bool Roster::is_leaving(const std::string& name) const {
   if (!is_retiring(name)) return false;
-  if (const Entry* const entry = find(name);
-      name == departing() || (entry != nullptr && free_boots_.contains(entry->report.member.boot)))
-    return true;
+  if (name == departing() || is_free(name)) return true;
   // While its copies have nowhere to go, they count. If one machine stays, it shares them with one that has
   // notice.
   const auto stays = [this](const auto& each) {
@@ -417,18 +441,18 @@ bool Roster::is_leaving(const std::string& name) const {
   if (first != entries_.end() && std::any_of(std::next(first), entries_.end(), stays)) return true;
   if (retiring_.contains(name)) return count_staying() <= 1 && !retiring_.at(name).lingers;
   const auto could_share = [this](const auto& each) {
-    return each.second.state == "up" && each.second.has_notice() &&
-           !free_boots_.contains(each.second.report.member.boot);
+    return each.second.state == "up" && each.second.has_notice() && !is_free(each.first);
   };
   return first != entries_.end() && std::any_of(entries_.begin(), entries_.find(name), could_share);
 }
 
-bool Roster::has_leaver_with_stake(const std::string& job) const {
-  const auto has_stake = [&](const std::string& name) {
-    return find(name) != nullptr && std::ranges::binary_search(find(name)->report.stakes, job);
-  };
-  return std::ranges::any_of(noticed_, has_stake) ||
-         std::ranges::any_of(retiring_, [&](const auto& each) { return has_stake(each.first); });
+std::set<std::string> Roster::leavers_with_stake(const std::string& job) const {
+  std::set<std::string> leavers = noticed_;
+  for (const auto& [name, retirement] : retiring_) leavers.insert(name);
+  std::erase_if(leavers, [&](const std::string& name) {
+    return find(name) == nullptr || !std::ranges::binary_search(find(name)->report.stakes, job);
+  });
+  return leavers;
 }
 
 bool Roster::has_lingering() const {

@@ -82,8 +82,12 @@ class Roster {
   // Gives a retiring machine the turn to stop, until it is forgotten or this is no longer repeated. Returns
   // whether a later coordinator would know that. Requires: no other machine is departing().
   [[nodiscard]] bool let_go(const std::string& name);
-  // The keeper with that boot has had notice, and is told that it may stop. So it gets no more copies.
+  // The keeper with that boot has had notice, and nothing is known to need it. So it gets no more copies.
   void note_free(const std::string& boot) { free_boots_.insert(boot); }
+  [[nodiscard]] bool is_free(const std::string& name) const;
+  // Such a keeper refuses copies, and has said since what it has. `stores` are those of its checkpoints.
+  void note_closed(const std::string& name, const std::string& boot, const Names& stores);
+  [[nodiscard]] bool is_closed(const std::string& name) const;
   // Requires: the machine is not up.
   void forget(const std::string& name);
   // Writes the list now, so that the catalog has it before any later write.
@@ -106,8 +110,8 @@ class Roster {
   [[nodiscard]] bool stays(const std::string& name) const { return is_up(name) && !is_retiring(name); }
   // It is retiring, and its copies no longer count. While it lingers they do, unless two other machines stay.
   [[nodiscard]] bool is_leaving(const std::string& name) const;
-  // Whether a machine that retires or has notice may have checkpoints of that job.
-  [[nodiscard]] bool has_leaver_with_stake(const std::string& job) const;
+  // The machines that retire or have notice, and may have checkpoints of that job.
+  [[nodiscard]] std::set<std::string> leavers_with_stake(const std::string& job) const;
   [[nodiscard]] bool has_lingering() const;
   // So does one that is yet to be retired.
   [[nodiscard]] bool lingers(const std::string& name) const {
@@ -158,6 +162,7 @@ class Roster {
   void set_state(const std::string& name, const std::string& state);
   void conclude_examination(const std::string& name, bool answered);
   [[nodiscard]] std::string address_besides(const std::string& name);
+  void add_last_stakes(Report& report) const;
   void save();
   [[nodiscard]] Timeout allowance() const { return allowance_for(entries_.size()); }
 
@@ -184,6 +189,7 @@ class Roster {
   std::map<std::string, Retirement> retiring_;
   std::set<std::string> noticed_;  // and not down
   std::set<std::string> free_boots_;
+  std::map<std::string, Names> last_stakes_;  // by the boots of those that are closed
   struct Departure {
     std::string name;
     Instant until = Instant::max();
