@@ -158,28 +158,6 @@ bool has_every_letter(const fs::path& dir) {
   return !keepers.empty() && missing.size() < 2;
 }
 
-// An earlier release's result only counts its files.
-StoredFiles::Hashes files_of_earlier(const fs::path& dir, const StoredFiles& files,
-                                     keeper::Unpacked& result) {
-  try {
-    StoredFiles::Hashes hashes = files.confirmed();
-    if (hashes.size() <= result.emitted_files && !has_every_letter(dir)) {
-      result.inputs = keeper::JobInputs::unknown();
-      result.spared.emplace_back(
-          "an earlier release stored this result without the names of its emitted files, so if the cluster "
-          "was ever "
-          "restored, those here may be another run's; start the cluster, or give a folder that has every "
-          "keeper's");
-    }
-    if (hashes.size() <= result.emitted_files) return hashes;
-    result.spared.emplace_back(
-        "some emitted files in these folders are not this result's, and it does not say which");
-  } catch (const std::runtime_error& error) {
-    result.spared.emplace_back(error.what());
-  }
-  return {};
-}
-
 }  // namespace
 
 bool has_one_past(const fs::path& dir, const fs::path& copy) {
@@ -208,9 +186,13 @@ std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::
                     written, job));
   }
   if (result->emitted_files == 0) return result;
-  const StoredFiles files(dir, name.id, result->life);
-  const std::size_t written =
-      files.write(result->mail ? result->mail->emitted : files_of_earlier(dir, files, *result), out, *result);
+  if (!result->mail) {
+    result->spared.emplace_back(
+        "an earlier release stored this result without the names of its emitted files, so those in these "
+        "folders may be another run's; start the cluster to get them");
+    return result;
+  }
+  const std::size_t written = StoredFiles(dir, name.id, result->life).write(result->mail->emitted, out, *result);
   if (written < result->emitted_files) {
     result->spared.push_back(
         fmt::format("these folders have {} of job {}'s {} emitted files; start the cluster, or give a folder "
