@@ -192,7 +192,8 @@ std::optional<keeper::Unpacked> read_stored_job(const fs::path& dir, const std::
         "folders may be another run's; start the cluster to get them");
     return result;
   }
-  const std::size_t written = StoredFiles(dir, name.id, result->life).write(result->mail->emitted, out, *result);
+  const std::size_t written =
+      StoredFiles(dir, name.id, result->life).write(result->mail->emitted, out, *result);
   if (written < result->emitted_files) {
     result->spared.push_back(
         fmt::format("these folders have {} of job {}'s {} emitted files; start the cluster, or give a folder "

@@ -68,7 +68,8 @@ std::map<std::string, SetAside> find_headless(const std::map<std::string, SetAsi
     const Stray& stray = copy->stray;
     const auto claims = [&](const auto& each) { return each.second.token == stray.token; };
     if (stray.token.empty() || stray.is_provisional || std::ranges::any_of(results, claims)) continue;
-    const SetAside entry{stray.job + "@" + stray.token, stray.job, stray.life, "headless", {}, {}, stray.token};
+    const SetAside entry{
+        stray.job + "@" + stray.token, stray.job, stray.life, "headless", {}, {}, stray.token};
     found.try_emplace(stray.token, entry).first->second.copies.push_back({copy->machine, 0, stray.path});
   }
   return found;
@@ -80,7 +81,8 @@ std::map<std::string, SetAside> find_headless(const std::map<std::string, SetAsi
 std::vector<KeptFile> SetAside::kept_files() const {
   std::vector<KeptFile> files = annexes;
   if (state == "unconfirmed")
-    std::erase_if(files, [this](const KeptFile& file) { return !confirmed.contains(file.blobs.front().hash); });
+    std::erase_if(files,
+                  [this](const KeptFile& file) { return !confirmed.contains(file.blobs.front().hash); });
   if (state == "done") files.push_back({{result_blob}, copies, damaged});
   return files;
 }

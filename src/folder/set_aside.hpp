@@ -1,8 +1,9 @@
 // What machines keep of jobs that the catalog does not know, as after a restore or a split, and the results,
 // messages and emitted files that its record of a job lacks. All of it stays until `troth delete` names it.
 //
-// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out, or ID@TOKEN for the segments
-// of such a result alone. Letters that are unlisted are ID@LIFE-0, so that they are never taken for their job.
+// Its name is ID@LIFE, or ID@HASH for a result that its life does not single out, or ID@TOKEN for the
+// segments of such a result alone. Letters that are unlisted are ID@LIFE-0, so that they are never taken for
+// their job.
 #pragma once
 
 #include "folder/leftovers.hpp"

@@ -141,7 +141,8 @@ void Keeper::give_notice(Duration grace) {
 }
 
 void Keeper::require_undrained() const {
-  if (end_ == Leaver::Stage::drained) violation("G7: " + self.name + " has taken a copy after it was drained");
+  if (end_ == Leaver::Stage::drained)
+    violation("G7: " + self.name + " has taken a copy after it was drained");
 }
 
 void Keeper::note_damage() {

@@ -59,13 +59,10 @@ class LeftoverTest(test_releases.ReleasesTest):
         self.troth("up")
         eventually("they have gone", lambda: not (self.folder("m0") / "logs/short").exists())
 
-    def test_too_few_folders_do_not_vouch_for_the_files_that_a_result_only_counts(self) -> None:
+    def test_no_folders_vouch_for_the_files_that_a_result_only_counts(self) -> None:
         self.unpack(test_releases.HERE / "180993d5/later.tar.xz")
-        lone = self.folder("m0") / "kept/node0"
-        for file in list(self.dir.glob("machines/m[12]/kept/*/talked.*")):
-            file.rename(lone / file.name)
-        self.assert_refused("may be another run's", "result", "--dir", self.folder("m0"), "talked", "--out", "one")
-        self.troth("result", "talked", "--out", "all")
+        self.assert_refused("may be another run's", "result", "--dir", self.dir, "talked", "--out", "all")
+        self.assertEqual(list(self.scratch.glob("all/reply-*")), [])
 
 
 if __name__ == "__main__":

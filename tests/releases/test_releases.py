@@ -176,23 +176,29 @@ class ReleasesTest(ReleaseCase):
         shutil.rmtree(out)
 
     def test_180993d5_with_mail_segments_variables_and_groups(self) -> None:
-        self.assert_later_jobs_open(HERE / "180993d5/later.tar.xz")
+        self.assert_later_jobs_open(HERE / "180993d5/later.tar.xz", names_files=False)
 
     def test_6777516b_with_mail_segments_variables_and_groups(self) -> None:
         self.assert_later_jobs_open(HERE / "6777516b/later.tar.xz")
 
-    def assert_later_jobs_open(self, archive: pathlib.Path) -> None:
+    def assert_later_jobs_open(self, archive: pathlib.Path, names_files: bool = True) -> None:
+        def read_stopped_folders() -> None:
+            if names_files:
+                return self.assert_has_talked("talked", LARGE_MEBIBYTES)
+            self.assert_refused("start the cluster", "result", "--dir", self.dir, "talked", "--out", "stopped")
+            self.assertEqual([file.name for file in (self.scratch / "stopped").glob("[!.]*")], ["letters"])
+
         self.unpack(archive)
-        self.assert_has_talked("talked", LARGE_MEBIBYTES)
+        read_stopped_folders()
         self.troth("up", "--restored")
         for job in ("talking", "groups"):
             self.assert_too_old(job)
         self.assertEqual(self.job("talking")["messages"], 1)
         self.assert_refused("too old", "result", "--dir", self.dir, "talking", "--follow", "--out", "so-far")
         self.assertEqual((self.scratch / "so-far/reply-first").read_text(), f"first {TOKENS['talking']}")
-        for command in ("status", "down"):
-            self.troth(command)
-            self.assert_has_talked("talked", LARGE_MEBIBYTES)
+        self.assert_has_talked("talked", LARGE_MEBIBYTES)
+        self.troth("down")
+        read_stopped_folders()
 
     def test_the_variables_that_180993d5_left_in_its_catalog_are_cleared(self) -> None:
         def is_in_catalog(job: str) -> bool:

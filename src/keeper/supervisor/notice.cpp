@@ -37,7 +37,8 @@ void Notice::follow_board() {
   if (!given_ || !is_listed) return;
   if (own.stage == Leaver::Stage::draining) catalog_.begin_leaving();
   if (own.stage == Leaver::Stage::halted) stop_after(relaying_time, "every machine has notice");
-  if (own.stage == Leaver::Stage::relieved) stop_after(relaying_time, "the one machine that stays has its files");
+  if (own.stage == Leaver::Stage::relieved)
+    stop_after(relaying_time, "the one machine that stays has its files");
   if (own.stage != Leaver::Stage::drained) return;
   is_drained_ = true;
   stop_after(relaying_time, "the cluster has let it go, and its disk may be destroyed");

@@ -6,6 +6,9 @@ endforeach()
 add_library(stale_pages MODULE stale_pages.cpp)
 set_target_properties(stale_pages PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
+troth_test(set_aside_test UNSANITIZED SOURCES set_aside_test.cpp LIBRARIES troth_keeper)
+
+troth_cluster_test(account_last_words -m unittest -v test_last_words)
 troth_cluster_test(account_starters -m unittest -v test_evidence.StarterTest)
 troth_cluster_test(account_evidence -m unittest -v test_evidence.EvidenceTest)
 troth_cluster_test(account_set_aside -m unittest -v test_strays.StrayTest)

@@ -1,11 +1,8 @@
 """What the catalog lacks is set aside, checked and mended like any other file."""
 
-import os
 import pathlib
 import shutil
-import signal
 
-from giving_way.test_giving_way import LONG_GRACE
 from harness import eventually
 from lives.test_set_aside import SetAsideCase
 from mail.test_mail import MailCase
@@ -26,37 +23,6 @@ class StrayTest(SetAsideCase, MailCase):
         sound = damaged.read_bytes()
         damaged.write_bytes(sound.replace(b"monday", b"sunday"))
         eventually("it is mended", lambda: damaged.read_bytes() == sound)
-
-    def test_notice_waits_for_a_marked_copy_whose_other_holder_is_away(self) -> None:
-        self.give_notice_beside_an_absent_copy(restores_the_absent=True)
-
-    def give_notice_beside_an_absent_copy(self, restores_the_absent: bool) -> None:
-        self.up(4, *LONG_GRACE)
-        eventually("the catalog has its holders", lambda: not self.status()["catalog"]["healing"])
-        holders = self.status()["catalog"]["holders"]
-        (away,) = {"m0", "m1", "m2", "m3"} - set(holders)
-        catalogs = [f"{name}/catalog" for name in holders + [away] * restores_the_absent]
-        self.back_up(*catalogs)
-        self.troth("up")
-        self.finish_monday()
-        self.restore(*catalogs)
-        marked, other = sorted(self.kept("a"), key=lambda file: file.is_relative_to(self.folder(away)))
-        place = self.folder(away) / other.relative_to(other.parents[2])
-        place.parent.mkdir(parents=True, exist_ok=True)
-        other.rename(place)
-        leaver = marked.parents[2]
-        (leaver / "provisional-results").mkdir(exist_ok=True)
-        (leaver / "provisional-results" / marked.name).touch()
-        self.start_keepers(*holders)
-        eventually("the other is down", lambda: self.machine(away)["state"] == "down")
-        keeper = eventually("it has reported", lambda: self.machine(leaver.name)["keeper_pid"])
-        os.kill(keeper, signal.SIGTERM)
-        eventually("it decides", lambda: keeper not in self.processes() or
-                   f"{away} may have its other copy" in (self.machine(leaver.name).get("draining") or ""))
-        self.assertIn(keeper, self.processes())
-        self.start_keepers(away)
-        eventually("it has stopped", lambda: keeper not in self.processes())
-        self.assertEqual(len(set(self.kept("a")) - {marked}), 2)
 
     def test_the_result_and_letters_of_a_job_that_is_unfinished_again_are_listed_and_moved(self) -> None:
         self.up(3)

@@ -262,7 +262,7 @@ class TableTest(unittest.TestCase):
         return set(re.findall(r"\w+", code.split(f"enum class {name}")[1].split("{")[1].split("}")[0]))
 
     def test_every_kind_has_an_entry(self) -> None:
-        self.assertEqual(self.enumerators("Kind"), {*KINDS, "unheard"})
+        self.assertEqual(self.enumerators("Kind"), {*KINDS, "marked", "unheard"})  # test_last_words.py has the first
 
     def test_every_way_of_going_has_a_test(self) -> None:
         tests = {*vars(MoveTest), *vars(LossTest)}

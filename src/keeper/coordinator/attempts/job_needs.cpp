@@ -74,14 +74,19 @@ void Job::list_needs(Account& account) {
     }
   }
 
-  // An attempt that is laid out has its checkpoint at hand, and makes the next.
-  const bool has_checkpoint = current_ && current_->is_laid_out();
+  // An attempt that restores has its checkpoint at hand, and makes the next. One that began from the root
+  // leaves the checkpoint standing until then.
+  const bool is_laid_out = current_ && current_->is_laid_out();
+  const bool does_without =
+      is_laid_out && !current_->restores() && record_.checkpoint.token != current_->order().token;
+  const bool has_checkpoint = is_laid_out && !does_without && !account.concerns(current_->order().machines);
   if (record_.checkpoint.attempt == 0 || (has_checkpoint && account.parting() == Parting::forget)) return;
   Need whole{checkpoint, id, checkpointed_on_, waiting_};
   for (const JobRecord* const each : {&record_, &saved_})
     std::ranges::copy(each->checkpointed_on, std::back_inserter(whole.holders));
   std::erase_if(whole.holders, [&](const std::string& name) { return !account.machines().contains(name); });
-  whole.is_being_checked = account.parting() == Parting::forget && shelter_.version != roster.version();
+  whole.is_being_checked =
+      account.parting() == Parting::forget && !does_without && shelter_.version != roster.version();
   whole.may_spread = !current_ && shelter_.version != roster.version();
   whole.is_settled = writes_ == 0 && whole.holders.empty();
   // One that leaves may have been given parts that no record names, or be about to be.

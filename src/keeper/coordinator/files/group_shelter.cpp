@@ -45,7 +45,8 @@ GroupShelter::GroupShelter(Leadership& leadership, const Job& job, bool is_inher
 std::string GroupShelter::standing_of(const Sites& sites, const std::string& machine) {
   const auto site = sites.find(machine);
   if (site == sites.end()) return "";
-  return fmt::format("{} {} {} {}", site->second.member.boot, site->second.stays, site->second.is_in_crew, site->second.is_closed);
+  return fmt::format("{} {} {} {}", site->second.member.boot, site->second.stays, site->second.is_in_crew,
+                     site->second.is_closed);
 }
 
 GroupShelter::Latest GroupShelter::latest_in(const Stocks& stocks) {

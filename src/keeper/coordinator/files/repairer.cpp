@@ -446,7 +446,8 @@ std::vector<SetAside> Repairer::marked_files() const {
   }
   std::vector<SetAside> entries;
   for (auto& [life, files] : lives) {
-    SetAside& entry = entries.emplace_back(SetAside{.name = life.first, .id = life.first, .life = life.second});
+    SetAside& entry =
+        entries.emplace_back(SetAside{.name = life.first, .id = life.first, .life = life.second});
     for (auto& [hash, file] : files) entry.annexes.push_back(std::move(file));
   }
   return entries;
@@ -619,7 +620,8 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
   if (!answer.contains("strays")) return;
   is_inventory_due_ = is_inventory_due_ || (!told.strays && !strays.empty());
   told.strays = std::move(strays);
-  if (answer.contains("last_stakes")) leadership_.roster.note_closed(machine, told.boot, answer["last_stakes"]);
+  if (answer.contains("last_stakes"))
+    leadership_.roster.note_closed(machine, told.boot, answer["last_stakes"]);
   for (const Stray& stray : *told.strays) {
     const bool is_not_its_jobs = job_of(stray) != nullptr && is_set_aside(stray);
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))

@@ -53,7 +53,8 @@ void SetAsideCopier::take(const std::vector<SetAside>& entries) {
     std::vector<KeptFile> files = entry.kept_files();
     std::erase_if(files, [&](const KeptFile& file) {
       const auto known = repair_by_hash_.find(*present.insert(file.blobs.front().hash).first);
-      return (keeps_marks_ || !lacks_a_copy(file)) && (known == repair_by_hash_.end() || !known->second->is_in_account);
+      return (keeps_marks_ || !lacks_a_copy(file)) &&
+             (known == repair_by_hash_.end() || !known->second->is_in_account);
     });
     begin_repairs(entry, files);
     for (const KeptFile& file : files) wanted.insert(file.blobs.front().hash);

@@ -11,7 +11,8 @@ class SetAsideCopier {
  public:
   // With `keeps_marks` it is for files that are marked as provisional. Their new copies are marked too, and
   // are made only for the account.
-  SetAsideCopier(Leadership& leadership, bool keeps_marks) : leadership_(leadership), keeps_marks_(keeps_marks) {}
+  SetAsideCopier(Leadership& leadership, bool keeps_marks)
+      : leadership_(leadership), keeps_marks_(keeps_marks) {}
 
   // `entries` are all that is set aside now.
   void take(const std::vector<SetAside>& entries);

@@ -236,9 +236,7 @@ Account Departures::account_for(Parting parting, const Names& machines) {
     const Roster::Entry* const entry = roster.find(name);
     return entry == nullptr ? "" : entry->report.member.failure_domain;
   };
-  Account account(
-      parting, machines,
-      {remaining_, is_up, remaining_domains_, failure_domain_of});
+  Account account(parting, machines, {remaining_, is_up, remaining_domains_, failure_domain_of});
   for (const auto& [sequence, job] : active_) list_readings(*job, account);
   if (parting == Parting::retire && !trials_) trials_.emplace(leadership_);
   // A busy cluster always has a new job that is yet to start.
@@ -379,7 +377,9 @@ void Departures::tick() {
       if (all_halt()) listed[name] = Leaver{leaver.boot, halting};
       continue;
     }
-    listed[name] = Leaver{leaver.boot, !leaver.cut_by ? retiring : leaver.need.empty() ? leaver.end : draining};
+    listed[name] = Leaver{leaver.boot, !leaver.cut_by        ? retiring
+                                       : leaver.need.empty() ? leaver.end
+                                                             : draining};
   }
   leadership_.tree.publish(departures_key, std::move(listed));
 }

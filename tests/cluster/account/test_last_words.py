@@ -1,0 +1,98 @@
+"""What a keeper says as it leaves, and what it must have handed over by then."""
+
+import subprocess
+
+from account.test_pasts import PastCase
+from giving_way.test_giving_way import LONG_GRACE
+from harness import PATIENCE_SECONDS, eventually
+
+DRAINED = (0, True, False)
+NEEDED = (3, False, True)
+
+
+class LastWordCase(PastCase):
+    def run_keepers(self, *names: str) -> None:
+        """In the foreground, so that their statuses can be seen."""
+        self.troth("down")
+        self.keepers: dict[str, subprocess.Popen[str]] = {}
+        for name in names:
+            self.keepers[name] = self.enterContext(self.start("keeper", "--dir", self.folder(name)))
+            self.addCleanup(self.keepers[name].kill)
+        self.troth("ready", "--machines", len(names))
+
+    def last_words(self, *names: str) -> set[tuple[int, bool, bool]]:
+        """Gives notice. Each is a status, whether the disk may go, and whether it is to be kept."""
+        for name in names:
+            self.keepers[name].terminate()
+        words = set()
+        for name in names:
+            log = "".join(self.keepers[name].communicate(timeout=PATIENCE_SECONDS))
+            words.add((self.keepers[name].returncode, "its disk may be destroyed" in log, "keep its disk" in log))
+        return words
+
+
+class StatusTest(LastWordCase):
+    def test_a_keeper_that_halts_is_not_taken_for_one_that_was_drained(self) -> None:
+        self.up(4, *LONG_GRACE)
+        holder = self.wait(self.submit())["result_copies"][0]["machine"]
+        self.run_keepers(*self.names())
+        self.assertEqual(self.last_words(holder), {DRAINED})
+        self.assertEqual(self.last_words(*set(self.keepers) - {holder}), {NEEDED})
+
+    def test_nor_is_one_that_leaves_a_single_machine(self) -> None:
+        self.up(2, *LONG_GRACE)
+        self.wait(self.submit())
+        self.run_keepers("m0", "m1")
+        self.assertEqual(self.last_words("m1"), {NEEDED})
+
+    def test_nor_is_one_whose_grace_ends(self) -> None:
+        self.up(3, "--grace", 2)
+        self.wait(self.submit())
+        self.run_keepers("m0", "m1", "m2")
+        self.kill_machines("m1", "m2")
+        self.assertEqual(self.last_words("m0"), {NEEDED})
+
+
+class UncountedCopyTest(PastCase):
+    def test_a_marked_file_is_copied_with_its_mark_while_its_other_holder_is_away(self) -> None:
+        self.up(4, *LONG_GRACE)
+        holders = self.settle()["catalog"]["holders"]
+        (away,) = set(self.names()) - set(holders)
+        catalogs = [f"{name}/catalog" for name in self.names()]
+        self.back_up(*catalogs)
+        self.troth("up")
+        name = self.finish_monday()
+        self.restore(*catalogs)
+        marked, other = sorted(self.kept("a"), key=lambda file: file.is_relative_to(self.folder(away)))
+        place = self.folder(away) / other.relative_to(other.parents[2])
+        place.parent.mkdir(parents=True, exist_ok=True)
+        other.rename(place)
+        leaver = marked.parents[2]
+        (leaver / "provisional-results").mkdir(exist_ok=True)
+        (leaver / "provisional-results" / marked.name).touch()
+        self.start_keepers(*holders)
+        eventually("the other is down", lambda: self.machine(away)["state"] == "down")
+        eventually("it has reported", lambda: self.machine(leaver.name)["keeper_pid"])
+        self.give_notice(leaver.name)
+        self.wipe(leaver.name)
+        marks = [copy.parents[2] / "provisional-results" / copy.name for copy in self.kept("a") if copy != place]
+        self.assertEqual([mark.exists() for mark in marks], [True, True])
+        self.start_keepers(away)
+        eventually("it is known to be done", lambda: self.status()["set_aside"][0]["state"] == "done")
+        self.assertEqual(self.troth("result", name), "monday\n")
+
+    def test_forget_spares_a_checkpoint_that_its_job_is_doing_without(self) -> None:
+        self.up(5, *LONG_GRACE)
+        job = self.race("--machines", 2)
+        self.troth("hold", job)
+        holders = [store.parents[1].name for store in self.dir.glob(f"machines/*/checkpoints/{job}")]
+        self.settle()
+        for name in holders:
+            self.kill_machines(name)
+            eventually("the program has two copies", lambda: name not in
+                       [copy["machine"] for copy in self.job(job)["input_copies"]])
+        self.troth("resume", job)
+        self.await_legs()
+        self.assert_refused("the last copies", "forget", "--dir", self.dir, *holders)
+        self.troth("hold", job)
+        self.troth("forget", *holders)
