@@ -4,6 +4,7 @@ import _thread
 import atexit
 import collections
 import concurrent.futures
+import contextlib
 import multiprocessing
 import os
 import shutil
@@ -16,7 +17,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from ._errors import Closed, UsageError
+from ._errors import Closed, Refused, UsageError
 from ._job import Job, Watcher
 from ._result import Result
 from ._session import Link, Session, find_command
@@ -120,7 +121,7 @@ class Cluster:
         self._link = link
         self._owner = owner
         self._watcher = Watcher()
-        self._unfinished: set[concurrent.futures.Future[Result]] = set()
+        self._unfinished: set[Job] = set()
         self._is_closing = False
 
     @property
@@ -160,9 +161,12 @@ class Cluster:
             words += [files.word_for(position, argument) for position, argument in enumerate(arguments, 1)]
             if any("\0" in each for each in [*words, *map(word, inputs)]):
                 raise UsageError("arguments, variables and names cannot hold a null character")
+            is_new = id is None or not self._has_job(id)
             job = self._watch(self._link.call("submit", words=words, inputs=files.named))
+        if is_new:
+            self._link.created.add(job.id)
         self._unfinished.add(job)
-        job.add_done_callback(self._unfinished.discard)
+        job.add_done_callback(lambda _: self._unfinished.discard(job))
         return job
 
     def map(self, program: FileName | Sequence[Argument], /, *iterables: Iterable[Argument],
@@ -175,10 +179,13 @@ class Cluster:
         deadline = None if timeout is None else time.monotonic() + timeout
         first: Sequence[Argument] = [program] if isinstance(program, (str, os.PathLike)) else program
         keywords = {name: list(value) if isinstance(value, Iterator) else value for name, value in keywords.items()}
-        jobs = collections.deque(self.submit(word(first[0]), *first[1:], *rest, **keywords) for rest in zip(*iterables))
+        jobs: collections.deque[Job] = collections.deque()
 
-        def results() -> Iterator[Result]:
+        def results() -> Iterator[Any]:
             try:
+                for rest in zip(*iterables):
+                    jobs.append(self.submit(word(first[0]), *first[1:], *rest, **keywords))
+                yield None  # a generator that has not begun would run no `finally`
                 while jobs:
                     yield jobs[0].result(None if deadline is None else deadline - time.monotonic())
                     jobs.popleft()
@@ -187,7 +194,9 @@ class Cluster:
                     if not job.done():
                         job.cancel()
 
-        return results()
+        begun = results()
+        next(begun)
+        return begun
 
     def job(self, id: str) -> Job:
         """A job that was submitted earlier, by anyone."""
@@ -200,12 +209,15 @@ class Cluster:
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Waits for the jobs that were submitted here, and stops the cluster if it was started here.
 
-        The futures of jobs that have not ended by then raise `Closed`. A `Solver` that is open is cancelled.
+        The futures of jobs that have not ended by then raise `Closed`. An open `Solver` is cancelled if its job
+        was made here.
         """
         self._is_closing = True
         jobs = [] if self._link.is_inherited() else list(self._unfinished.copy())
+        others = self._link.serving - self._link.created
+        jobs = [job for job in jobs if job.id not in others]
         try:
-            self._cancel_solvers()
+            self._leave_solvers()
             if cancel_futures:
                 for job in jobs:
                     job.cancel()
@@ -222,19 +234,24 @@ class Cluster:
     def __exit__(self, kind: type[BaseException] | None, *details: object) -> None:
         self.shutdown(wait=kind is None)
 
+    def _has_job(self, id: str) -> bool:
+        with contextlib.suppress(Refused, UsageError):
+            return bool(self._link.call("find", job=word(id)))
+        return False
+
     def _watch(self, report: dict[str, Any]) -> Job:
         job = Job(self._link, report)
         self._watcher.add(job)
         return job
 
-    def _cancel_solvers(self) -> None:
+    def _leave_solvers(self) -> None:
         for solver in [] if self._link.is_inherited() else solvers_of(self._link):
-            solver._cancel()
+            solver._leave()
 
     def _close(self) -> None:
         if self._link.is_inherited():
             return
-        self._cancel_solvers()
+        self._leave_solvers()
         self._link.close()
         if self._owner is not None:
             self._owner.close()

@@ -10,6 +10,7 @@ from ._errors import Closed, Error, Refused
 from ._job import Job
 from ._result import Result
 from ._session import Link
+from ._submission import has_masked_entries
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -55,11 +56,12 @@ class Solver:
         twins = [other for other in solvers_of(job._link) if other.job.id == job.id]
         self._lock: threading.Lock = twins[0]._lock if twins else threading.Lock()
         open_solvers[self] = None
+        job._link.serving.add(job.id)
         try:
             with self._turn():
                 _, entry_bytes, rows, max_calls, _ = HEAD.unpack(self._answer())
         except BaseException:
-            self._cancel()
+            self._leave()
             raise
         self.max_calls: int = max_calls
         self.shape: tuple[int, int] = (rows, rows)
@@ -89,7 +91,7 @@ class Solver:
                     with contextlib.suppress(KeyError):
                         self._answer()
                 finally:
-                    self._cancel()
+                    self._leave(ends_job=True)
         return self.job.result()
 
     def __enter__(self: Self) -> Self:
@@ -98,17 +100,19 @@ class Solver:
     def __exit__(self, kind: type[BaseException] | None, *details: object) -> None:
         if kind is None and self in open_solvers:
             self.close()
-        self._cancel()
+        self._leave()
 
-    def _cancel(self) -> None:
+    def _leave(self, ends_job: bool = False) -> None:
+        """A client that has only attached leaves the job to the others."""
         open_solvers.pop(self, None)
-        with contextlib.suppress(Error):
-            self.job.cancel()
+        if ends_job or self.job.id in self.job._link.created:
+            with contextlib.suppress(Error):
+                self.job.cancel()
 
     def _apply(self, verb: int, operand: "ArrayLike") -> "NDArray[Any]":
         import numpy
 
-        if isinstance(operand, numpy.ma.MaskedArray) and operand.mask.any():
+        if has_masked_entries(operand):
             raise ValueError("the array has masked entries; fill them first")
         given = numpy.asarray(operand)
         if given.ndim not in (1, 2) or len(given) != self.shape[0] or given.size == 0:

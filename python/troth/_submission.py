@@ -22,8 +22,37 @@ def option_words(**values: object) -> list[str]:
     return [flag if value is True else f"{flag}={word(value)}" for flag, value in given.items()]
 
 
+def is_scalar(value: object) -> bool:
+    """NumPy's truth values are no numbers to Python."""
+    is_numpys_bool = type(value).__module__ == "numpy" and type(value).__name__ in ("bool", "bool_")
+    return is_numpys_bool or isinstance(value, (str, os.PathLike, numbers.Number))
+
+
 def word(value: object) -> str:
-    return os.fsdecode(value) if isinstance(value, (bytes, os.PathLike)) else str(value)
+    """Text and numbers as what they equal. `str` would give a member's name, or as few digits as its type needs."""
+    if isinstance(value, str):
+        return str.__str__(value)
+    if isinstance(value, (bytes, os.PathLike)):
+        return os.fsdecode(value)
+    if not is_scalar(value):
+        raise TypeError(f"expected text, a path or a number, not {type(value).__name__}")
+    if isinstance(value, numbers.Integral) and not isinstance(value, bool):
+        return str(int(value))
+    if isinstance(value, numbers.Complex) and not isinstance(value, numbers.Rational):
+        plain = float(value) if isinstance(value, numbers.Real) else complex(value)
+        if plain == value:  # or else it is a long double
+            return repr(plain)
+    return str(value)
+
+
+def has_masked_entries(content: object) -> bool:
+    """In an array, or in the rows of a list."""
+    import numpy
+
+    if isinstance(content, (list, tuple)):
+        return any(map(has_masked_entries, content))
+    # The mask of an array of records has fields too, and so no `any`.
+    return isinstance(content, numpy.ma.MaskedArray) and b"\1" in content.mask.tobytes()
 
 
 def write_content(stream: BinaryIO, content: object, role: str) -> None:
@@ -34,8 +63,7 @@ def write_content(stream: BinaryIO, content: object, role: str) -> None:
         import numpy
 
         array = numpy.asanyarray(content)
-        # The mask of an array of records has fields too, and so no `any`.
-        if isinstance(array, numpy.ma.MaskedArray) and b"\1" in array.mask.tobytes():
+        if has_masked_entries(array):
             raise UsageError(f"{role} has masked entries, which a .npy file cannot hold; fill them first")
         numpy.save(stream, numpy.asarray(array), allow_pickle=False)
     else:
@@ -63,7 +91,7 @@ class Inputs:
 
     def word_for(self, position: int, argument: object) -> str:
         """An array becomes an input, and the program is given its name."""
-        if isinstance(argument, (str, os.PathLike, numbers.Number)):
+        if is_scalar(argument):
             return word(argument)
         if not hasattr(argument, "__array__"):
             raise TypeError(f"an argument is text, a path, a number or an array, not {type(argument).__name__}")

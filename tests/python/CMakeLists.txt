@@ -5,7 +5,7 @@ set_target_properties(echo_job PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 foreach(suite Jobs Futures Losses Mail Package)
   troth_cluster_test(python_${suite} run_installed.py test_client.${suite}Test)
 endforeach()
-foreach(suite exactness settling)
+foreach(suite exactness settling leaving)
   troth_cluster_test(python_${suite} run_installed.py test_${suite})
 endforeach()
 
