@@ -114,8 +114,13 @@ inline constexpr std::array thread_count_variables{"OMP_NUM_THREADS", "OPENBLAS_
 inline constexpr const char* second_run_error =
     "troth::run was called a second time, and a job can have only one call; to call tasks from a loop in "
     "main(), use a troth::driver (docs/programs/driver.md)";
+// A program whose script has closed its link to the keeper leaves this file beside the launch's.
+inline constexpr const char* unlinked_mark = "unlinked-program";
+inline constexpr const char* unlinked_error =
+    "the job's script has closed this program's link to its keeper. A job has one call of troth::run, "
+    "which must inherit the script's descriptors; in Python, give close_fds=False";
 inline constexpr const char* advice_on_killed_child =
-    "if the program means that, use `timeout` without `-s KILL`, or end the command with `|| exit 1`";
+    "if the program means that, use `timeout` without `-s KILL`";
 
 // Checkpoints leave this much of a disk to the catalog and to results.
 inline constexpr std::uint64_t spare_disk_bytes = std::uint64_t{256} << 20;

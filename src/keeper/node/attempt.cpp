@@ -323,6 +323,8 @@ void Attempt::let_main_go_on() {
   const auto on_end = [this](const Verdict& verdict) {
     share_.pids.clear();
     share_.is_in_main = false;
+    if (std::error_code ignored; fs::exists(prepared_->folder / launch::unlinked_mark, ignored))
+      return conclude({Trouble::failed, launch::unlinked_error});
     const Verdict of_input = prepared_->input.verdict();
     conclude(of_input.trouble != Trouble::none ? of_input : unless_disk_is_full(verdict));
   };

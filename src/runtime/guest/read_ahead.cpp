@@ -7,6 +7,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "runtime/guest/other_readers.hpp"
 #include "troth/error.hpp"
 
 // The C library's list of its open streams.
@@ -63,6 +64,7 @@ std::size_t unread_in(const std::FILE* stream) {
 void note_untied_input() {
   buffer_of_cin = dynamic_cast<std::filebuf*>(std::cin.rdbuf());
   buffer_of_wcin = dynamic_cast<std::wfilebuf*>(std::wcin.rdbuf());
+  excuse_reads_of_cin();
 }
 
 void ReadAhead::take() {

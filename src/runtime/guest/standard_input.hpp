@@ -5,8 +5,12 @@
 #include <string>
 
 #include "launch/launch.hpp"
+#include "troth/buffer.hpp"
 
 namespace troth::runtime {
+
+// The task of troth::standard_input().
+buffer<char> read_standard_input();
 
 // From now on troth::standard_input() fails with that error.
 void withhold_standard_input(const char* why);

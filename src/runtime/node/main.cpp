@@ -76,9 +76,8 @@ launch::Launch read_launch() {
                   " and the cluster runs another version of Troth; build it with the cluster's");
     }
     if (fcntl(launch.control_fd, F_GETFD) < 0) {
-      throw error(
-          "the job's script has closed this program's link to its keeper. A job has one call of troth::run, "
-          "which must inherit the script's descriptors; in Python, give close_fds=False");
+      std::ofstream(std::filesystem::path(path).replace_filename(launch::unlinked_mark)).flush();
+      throw error(launch::unlinked_error);
     }
     // A program that a task starts is no part of this job.
     unsetenv(launch::launch_variable);

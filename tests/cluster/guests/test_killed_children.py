@@ -42,7 +42,7 @@ class KilledChildrenTest(ClusterTest):
 
     def assert_named(self, error: str) -> None:
         self.assertRegex(error, "a child process was killed by SIGKILL, in the task of promise .*::fails")
-        self.assertIn("|| exit 1", error)
+        self.assertIn("`timeout` without `-s KILL`", error)
 
     def test_one_that_is_killed_in_every_run_fails_the_job(self) -> None:
         self.troth("up", "--nodes", 1, "--workers", 1)

@@ -54,6 +54,7 @@ troth_cluster_test(submitted_input_test -m unittest -v test_input.SubmittedTest)
 
 add_executable(after_run after_run.cpp)
 troth_cluster_test(after_run_test -m unittest -v test_after_run.ExitTest)
+troth_cluster_test(second_program_test -m unittest -v test_scripts)
 troth_cluster_test(slow_main_test -m unittest -v test_after_run.SlowMainTest)
 
 add_executable(exit_hook exit_hook.cpp)

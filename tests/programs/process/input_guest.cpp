@@ -36,6 +36,12 @@ long digit_from(int descriptor) {
 long read_here() {
   long number = 0;
   if (has("read")) return digit_from(STDIN_FILENO);
+  if (std::array<char, 80> block{}; has("block")) return read(STDIN_FILENO, block.data(), block.size());
+  if (has("closed-file") || has("closed-copy")) {
+    std::FILE* const file =
+        has("closed-file") ? std::fopen("/dev/stdin", "r") : fdopen(dup(STDIN_FILENO), "r");
+    return std::fgetc(file) + std::fclose(file);
+  }
   if (has("dup") || has("opened")) return digit_from(copy_of_input);
   if (has("pread")) return pread(STDIN_FILENO, &number, 1, 0);
   if (has("mmap")) return mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, STDIN_FILENO, 0) == MAP_FAILED ? 0 : 1;
@@ -157,6 +163,7 @@ int main(int argc, char** argv) {
   if (has("header")) read_here();
   if (has("header-once") && std::filesystem::create_directory(argv[2])) read_here();
   if (has("all")) std::cin.ignore(std::numeric_limits<std::streamsize>::max());
+  if (std::string most(100'000, ' '); has("bulk")) std::cin.read(most.data(), std::ssize(most));
   if (has("put-back")) has("scanf") ? (void)std::ungetc('x', stdin) : (void)std::cin.putback('x');
   if (has("both")) (void)std::getchar();
   if (has("dead-buffer")) give_cin_a_dead_buffer();

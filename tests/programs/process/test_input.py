@@ -87,6 +87,7 @@ class DirectTest(InputTest):
         tail = " 2" + " " * 200_000 + "3\n"  # more than a buffer or a pipe holds
         self.numbers.write_text("1" + tail)
         cases = {"": "1" + tail, "all": "", "untied header dead-buffer": tail, "busy-thread header": tail}
+        cases |= {f"{stream} bulk": tail[99_999:] for stream in ("", "untied")}
         cases |= {f"{stream} header": tail for stream in (*STREAMS, "dup")}
         cases |= {f"{stream} header put-back": "x" + tail for stream in ("", "untied", "scanf")}
         for form in self.FORMS:
@@ -98,6 +99,13 @@ class DirectTest(InputTest):
         self.numbers.write_text("1 " * 20_000)
         self.assert_fails("$GUEST rest - untied header both <numbers", "use one of them")
         self.assert_fails("$GUEST rest - wide header <numbers", "wide characters")
+
+    def test_a_reader_that_may_have_read_ahead_leaves_no_rest(self) -> None:
+        for form in self.FORMS:
+            for habits in ("block", "block untied", "by-name", "by-name untied", "closed-file", "closed-copy"):
+                with self.subTest(form=form, habits=habits):
+                    self.assert_fails(form.format(f"rest - header {habits}"), "has taken a block of it")
+                    self.assert_prints(form.format(f"nothing . header {habits}"), "0\n")
 
     def test_a_process_that_main_started_takes_nothing_in_silence(self) -> None:
         self.assert_fails("$GUEST nothing gate reading-process <numbers")
