@@ -14,6 +14,15 @@ bool is_voter(const Layout& layout, const std::string& machine) {
   return holder != nullptr && holder->voter;
 }
 
+bool comes_through(const Layout& layout, const std::string& token) {
+  return layout.token == token || std::ranges::count(layout.origins, token, &Origin::token) > 0;
+}
+
+// A machine may have only heard of a layout that names it, whose copy its disk has lost.
+bool may_have_copy_of(const View& view, const Layout& own, const Layout& other) {
+  return !view.copy.empty() && (comes_through(own, view.copy) || !comes_through(other, view.copy));
+}
+
 bool has_forgotten_since(const Layout& layout, const std::string& machine, const Origin& origin) {
   const auto found = layout.forgotten.find(machine);
   return found != layout.forgotten.end() && found->second > origin.era;
@@ -41,8 +50,8 @@ const Origin* fork_between(const Layout& one, const Layout& other) {
 
 bool stands_against(const View& view, const Layout& own, const Layout& other) {
   const Origin* const origin = fork_between(own, other);
-  return origin != nullptr && is_voter(own, view.offer.machine) && view.concedes != origin->token &&
-         !has_forgotten_since(other, view.offer.machine, *origin);
+  return origin != nullptr && is_voter(own, view.offer.machine) && may_have_copy_of(view, own, other) &&
+         view.concedes != origin->token && !has_forgotten_since(other, view.offer.machine, *origin);
 }
 
 bool adds_nothing(const std::string& digest, const Layout& own, const Layout& other) {

@@ -1,10 +1,10 @@
 // Two layouts are *forks* if neither comes from the other. That happens when every disk that founded an era
 // had gone back, so that each side may have the only copy of some writes.
 //
-// A voter *stands against* a fork of its layout, unless the operator gave it up on that side, or it has found
-// that its copy has nothing which that side lacks. It then does not follow that fork, however new.
-// While voters of both sides stand against each other, neither side answers. Otherwise the older side, if it
-// can, is handed over to an era past the newer.
+// A voter *stands against* a fork of its layout, unless the operator gave it up on that side, or it has no
+// copy from its own, or it has found that its copy has nothing which that side lacks. It then does not follow
+// that fork, however new. While voters of both sides stand against each other, neither side answers.
+// Otherwise the older side, if it can, is handed over to an era past the newer.
 #pragma once
 
 #include "catalog/layout.hpp"

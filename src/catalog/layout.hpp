@@ -132,6 +132,7 @@ struct View {
   bool has_etcd = false;  // in a version that will do, and room for it
   bool full = false;      // its disk has no room to write the records again
   std::string seat;       // the one it has now, or ""
+  std::string copy;       // the token of the era of its copy, or "" if it has none
   bool starting = false;  // its etcd is new, and cannot be expected to answer yet
   bool working = false;   // its etcd has lately answered with a quorum behind it
   bool falters = false;   // it has, but not the last time that it was asked
@@ -144,8 +145,9 @@ struct View {
 
   bool operator==(const View&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, starting, working, falters,
-                                                doubts, trouble, disputant, concedes, leaving, failure_domain)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(View, offer, has_etcd, full, seat, copy, starting, working,
+                                                falters, doubts, trouble, disputant, concedes, leaving,
+                                                failure_domain)
 
 // MessagePack, because keys and values are any bytes.
 inline std::string encode(const json& message) {

@@ -32,8 +32,14 @@ Replica::Replica(const security::Credentials& credentials, const Options& option
       peer_port_(options),
       view_{.offer = {options.machine, "", contact, client_port_.endpoint(), peer_port_.endpoint()},
             .failure_domain = options.failure_domain} {
+  note_copy(load());
   examine(false);
   renew_offer();
+}
+
+void Replica::note_copy(const std::optional<Copy>& copy) {
+  const std::scoped_lock lock(state_mutex_);
+  view_.copy = copy ? copy->layout.token : "";
 }
 
 View Replica::view() const {
@@ -161,6 +167,7 @@ void Replica::dismiss(const std::string& offer) {
 void Replica::drop() {
   mend_ = nullptr;
   file_.remove();
+  note_copy(std::nullopt);
 }
 
 std::set<std::string> Replica::note_unused_offer() {
@@ -207,6 +214,7 @@ Inventory Replica::seal(std::uint64_t era) {
 Inventory Replica::take_inventory() {
   Inventory inventory{view().offer, view().has_etcd};
   const std::optional<Copy> copy = load();
+  note_copy(copy);
   if (!copy) {
     inventory.unused_seats = note_unused_offer();
     return inventory;
@@ -348,6 +356,7 @@ void Replica::take_seat(const Layout& layout, Table table, bool founder) {
     // In one step, so that nobody sees a machine that neither has the seat nor is about to.
     const std::scoped_lock lock(state_mutex_);
     view_.seat = std::exchange(view_.offer.seat, security::random_hex(8));
+    view_.copy = layout.token;
     view_.concedes.clear();
     files_ = std::move(files);
     seated_ = now();
@@ -375,6 +384,7 @@ void Replica::resume_alone() {
     throw std::runtime_error(path().string() +
                              " is missing, old or damaged, and no other machine has a copy");
   }
+  note_copy(copy);
   sync_name(path());  // the last process may have died between renaming the file and syncing its folder
   if (copy->seat != last_seat_)
     copy->table.amend(options_.note_lapse(copy->table.select("", true), Lapse::possible));

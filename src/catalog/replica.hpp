@@ -122,6 +122,7 @@ class Replica {
   void take_seat(const Layout& layout, Table table, bool founder);
   void vacate();
   void renew_offer();
+  void note_copy(const std::optional<Copy>& copy);
   [[nodiscard]] Inventory take_inventory();
   [[nodiscard]] Copy sealed_copy(const std::string& offer) const;
   void mend_file();

@@ -18,12 +18,21 @@ json serve(Service& service, const json& request) {
   if (verb == "list") return service.store().list(request.at("prefix"), timeout);
   if (verb == "commit") return service.store().commit(request.get<Transaction>(), timeout);
   if (verb == "introduce") service.introduce(request.at("contact"));
+  if (verb == "vouch") {
+    const Listing all = service.store().list("", timeout);
+    service.vouch_for(all.records, {.ask = [](Whom) { return std::nullopt; }});
+    return all;
+  }
   if (verb == "stay_aloof") service.set_aloof(true);
+  if (verb == "begin_leaving") service.begin_leaving();
   if (verb == "end_era") service.end_era(service.health().era);
   if (verb == "give_up_on") (void)service.give_up_on(request.at("machines"), false);
   if (verb == "note_forgotten") service.note_forgotten(request.at("machines"));
   const Health health = service.health();
-  return {{"backend", health.backend}, {"holders", health.holders}, {"problem", health.problem}};
+  return {{"backend", health.backend},
+          {"holders", health.holders},
+          {"problem", health.problem},
+          {"era", health.era}};
 }
 
 void run(const json& given) {

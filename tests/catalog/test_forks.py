@@ -1,5 +1,8 @@
 """Holders that go on from backups, and a later holder that returns afterwards."""
 
+import re
+import signal
+
 from cluster import ClusterTest, Machine, Status, wait_until
 
 
@@ -71,6 +74,29 @@ class InEtcd(ForkCase):
         first[0].put("job 2")
         self.come_back(late)
         self.assert_disputed(*self.machines)
+
+    def test_a_former_holder_does_not_take_the_side_of_a_past_that_it_has_only_heard_of(self) -> None:
+        holders = self.start_cluster(3)
+        self.wait_for_holders("etcd", holders)
+        bystander = self.add_machine()
+        for machine in holders:
+            machine.back_up_disk()
+        self.restart([*holders, bystander], 3)
+        self.assertEqual(bystander.keys(), {"job 0"})
+        lost_era, notes = holders[0].health()["era"], bystander.dir / "peers"
+        wait_until(lambda: bytes([lost_era]) in re.findall(rb"era(.)", notes.read_bytes(), re.S), "it has noted that")
+        self.go_back(holders)
+        *staying, former = holders
+        former.process.ask({"verb": "begin_leaving"})
+        wait_until(lambda: all(len(each.health()["holders"]) == 2 for each in holders), "it has left")
+        for machine in staying:
+            machine.send(signal.SIGSTOP)
+        bystander.join(former)
+        wait_until(lambda: former.health()["era"] == lost_era, "it has heard of the lost past")
+        for machine in staying:
+            machine.send(signal.SIGCONT)
+        wait_until(lambda: staying[0].health()["era"] > lost_era, "the catalog has passed that")
+        self.assert_all_have()
 
     def test_one_that_left_in_an_idle_era_many_restarts_ago_stops_nothing(self) -> None:
         machines = self.start_cluster(3)
