@@ -6,7 +6,7 @@
 - **Fix.** The machine that began it remembers each voter's process. It goes on without one voter if all the others are still those processes, and checks that again after it has read their copies.
 - **Tests.** `test_a_death_while_a_working_era_is_ended_stops_nothing` and `test_the_dead_one_is_waited_for_if_another_has_restarted` in tests/catalog/test_moving.py.
 - **Cost.** None.
-- **Left.** If the machine that began it dies, the others wait for it. It may only be cut off, and still be founding an era. One that they founded without it would overrule that, writes and all.
+- **Left.** If the machine that began it died, the others waited for it. That was [mended later](death-of-the-renewer.md).
 
 ## A former holder kept the variables
 

@@ -222,6 +222,8 @@ class OwnCatalog {
     }
     if (verb == "found") {
       replica_.found(question.at("layout").get<Layout>(), question.at("table").get<Table>());
+    } else if (verb == "expect_renewal") {
+      steward_.expect(question.get<Renewal>());
     } else if (verb == "dismiss") {
       replica_.dismiss(question.at("offer"));
     } else if (verb == "enlist") {

@@ -125,11 +125,29 @@ Steward::Census Steward::count(const Layout& layout, const std::set<std::string>
   return census;
 }
 
+void Steward::expect(Renewal renewal) {
+  const std::scoped_lock lock(mutex_);
+  renewal_ = std::move(renewal);
+}
+
+bool Steward::announce_renewal(const Layout& layout, const std::map<std::string, std::string>& processes) {
+  Renewal renewal{layout};
+  for (const Holder& voter : layout.voters()) renewal.processes[voter.machine] = processes.at(voter.machine);
+  return std::ranges::all_of(
+      peers_.ask(layout.voters(), "expect_renewal", renewal, now() + Peers::holder_silence),
+      [](const Answer& answer) { return answer.value.has_value(); });
+}
+
 bool Steward::saw_renewal(const Layout& layout, const std::vector<Holder>& voters) const {
   const auto processes = peers_.processes();
-  return layout.token == renewed_.token && layout.holders == renewed_.holders &&
-         std::ranges::all_of(voters, [&](const Holder& each) {
-           return processes.at(each.machine) == renewed_with_.at(each.machine);
+  const std::scoped_lock lock(mutex_);
+  const Layout& renewed = renewal_.layout;
+  const bool is_renewed = layout.token == renewed.token && layout.holders == renewed.holders;
+  const bool is_half_founded =
+      layout.revision == 0 && !layout.origins.empty() && layout.origins.back().token == renewed.token &&
+      std::ranges::equal(layout.holders, renewed.holders, {}, &Holder::machine, &Holder::machine);
+  return (is_renewed || is_half_founded) && std::ranges::all_of(voters, [&](const Holder& each) {
+           return processes.at(each.machine) == renewal_.processes.at(each.machine);
          });
 }
 
@@ -216,10 +234,7 @@ void Steward::consider_handover(const Layout& layout) {
       if (!saw_renewal(layout, census.staying)) throw std::runtime_error("a holder has restarted");
     };
   }
-  if (renewing && census.seated == layout.holders.size()) {
-    renewed_ = layout;
-    renewed_with_ = processes;
-  }
+  if (renewing && census.seated == layout.holders.size() && !announce_renewal(layout, processes)) return;
   run(plan);
 }
 

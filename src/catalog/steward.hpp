@@ -8,6 +8,13 @@
 
 namespace troth::catalog {
 
+// A handover that ends an era of etcd while it works.
+struct Renewal {
+  Layout layout;
+  std::map<std::string, std::string> processes;  // of its voters then, as Peers has them
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Renewal, layout, processes)
+
 class Steward {
  public:
   Steward(const Options& options, Network& network, Peers& peers, Replica& replica);
@@ -20,6 +27,8 @@ class Steward {
   [[nodiscard]] std::string give_up_on(const std::vector<std::string>& machines, bool force);
   [[nodiscard]] std::string problem() const;
   void end_era(std::uint64_t era) { era_to_end_ = era; }
+  // Every voter is told before the first is sealed, so that another can finish it.
+  void expect(Renewal renewal);
 
  private:
   // The voters of a layout, as last heard.
@@ -42,8 +51,12 @@ class Steward {
 
   [[nodiscard]] Census count(const Layout& layout, const std::set<std::string>& lost) const;
   [[nodiscard]] bool broken(const Layout& layout, const Census& census, const Rivalry& rivalry) const;
-  // Whether those voters have run without a break since this machine began to end the era, while it worked.
+  // Whether those voters have run without a break since the era, or the one before if it has yet to open, was
+  // last known to work.
   [[nodiscard]] bool saw_renewal(const Layout& layout, const std::vector<Holder>& voters) const;
+  // Returns whether every voter has heard of it.
+  [[nodiscard]] bool announce_renewal(const Layout& layout,
+                                      const std::map<std::string, std::string>& processes);
   // As count(), but leaves out one voter that has fallen silent in such a renewal.
   [[nodiscard]] Census count_for_handover(const Layout& layout, const std::set<std::string>& lost) const;
   [[nodiscard]] Waiver given_up() const;
@@ -74,11 +87,10 @@ class Steward {
   Instant era_seen_;     // when it was first seen
   Instant era_active_;   // when it was last seen to be active
   std::uint64_t cleared_era_ = 0;
-  Layout renewed_;  // the last that this machine began to end while it worked
-  std::map<std::string, std::string> renewed_with_;  // Peers::processes() then
 
   std::atomic<std::uint64_t> era_to_end_ = 0;
   mutable std::mutex mutex_;
+  Renewal renewal_;  // the last that was begun
   Waiver given_up_;
   Layout given_up_in_;
   Instant given_up_at_;

@@ -32,6 +32,7 @@ class Moving(ClusterTest):
     def interrupt_a_renewal(self) -> list[Machine]:
         first, second, third = self.start_cluster(3)
         self.wait_for_holders("etcd", self.machines)
+        self.sound_records = (third.dir / "records").read_bytes()
         os.mkfifo(third.dir / "pipe")
         (third.dir / "pipe").rename(third.dir / "records")  # so that it blocks as it is sealed
         members = [pid for each in (first, second) for pid in each.etcd_pids()]
@@ -47,6 +48,29 @@ class Moving(ClusterTest):
         third.join(first)
         self.wait_for_holders("etcd", self.machines)
         self.assertEqual(third.keys(), {"job 0", "job 1"})
+
+    def end_the_wait_of(self, third: Machine) -> None:
+        with (third.dir / "records").open("r+b", buffering=0):
+            (third.dir / "pipe").write_bytes(self.sound_records)
+            (third.dir / "pipe").rename(third.dir / "records")
+
+    def test_nor_does_that_of_the_holder_that_ends_it(self) -> None:
+        first, second, third = self.interrupt_a_renewal()
+        first.kill()
+        self.end_the_wait_of(third)
+        second.put("job 1")
+        first.join(second)
+        self.wait_for_holders("etcd", self.machines)
+        self.assertEqual(first.keys(), {"job 0", "job 1"})
+
+    def test_nor_does_its_pause_and_it_undoes_nothing_when_it_wakes(self) -> None:
+        first, second, third = self.interrupt_a_renewal()
+        first.send(signal.SIGSTOP)
+        self.end_the_wait_of(third)
+        second.put("job 1")
+        first.send(signal.SIGCONT)
+        self.wait_for_holders("etcd", self.machines)
+        self.assertEqual(first.keys(), {"job 0", "job 1"})
 
     def test_the_dead_one_is_waited_for_if_another_has_restarted(self) -> None:
         first, second, third = self.interrupt_a_renewal()
