@@ -8,4 +8,4 @@
 - **Weighed.** Replaying the log would serve only founders, in eras of under 128 MB of writes.
 - **Cost.** A restart reads those copies too, side by side.
 - **Again.** The test lost the record on a host that stalled. Laggards of an earlier term had no vote, nor had one whose reading timed out. An election shows the same loss. Such a log now votes if its last entry has the same term in the newest, and a copy is believed alone only once the others have failed repeatedly. Nor is it if the entries that they lack are slow to come; no test covers that.
-- **Left.** If every other copy is lost, has an entry that etcd replaced, or is over 256 entries behind, there is nothing to compare.
+- **Left.** If every other copy is lost, has an entry that etcd replaced, or is over 256 entries behind, there is nothing to compare. That was [mended later](old-page-in-a-lone-copy.md).

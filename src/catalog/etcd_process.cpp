@@ -8,6 +8,7 @@
 #include "catalog/etcd_log.hpp"
 #include "catalog/etcd_version.hpp"
 #include "catalog/ports.hpp"
+#include "catalog/record_sum.hpp"
 #include "control/addresses.hpp"
 
 namespace troth::catalog {
@@ -201,6 +202,9 @@ Copy EtcdLauncher::recover(const Copy& copy, Network& network) const {
   const bool replays = is_doubtful && can_replay();
   std::optional<Copy> recovered = read_back(copy, network, !replays);
   if (!recovered && !is_doubtful && can_replay()) recovered = read_back(copy, network, false);
+  if (recovered && !replays && recovered->damaged.empty() && !adds_up(recovered->table) && can_replay()) {
+    if (std::optional<Copy> replayed = read_back(copy, network, false)) recovered = std::move(replayed);
+  }
   if (!recovered) throw std::runtime_error("etcd cannot read its log: " + last_words());
   if (is_doubtful && !replays) recovered->damaged.emplace_back();  // a record of which nothing is known
   return std::move(*recovered);

@@ -9,6 +9,7 @@
 #include "catalog/etcd_history.hpp"
 #include "catalog/fork.hpp"
 #include "catalog/protobuf.hpp"
+#include "catalog/record_sum.hpp"
 #include "catalog/replica.hpp"
 
 namespace troth::catalog {
@@ -110,6 +111,15 @@ void settle_differences(Copy& copy, const std::vector<Copy>& copies) {
   }
 }
 
+// Only the tally shows an old page that no other copy outvotes. Returns false if none of `copies` adds up.
+bool settle_by_tally(Copy& copy, const std::vector<Copy>& copies) {
+  if (adds_up(copy.table)) return true;
+  const auto sound = std::ranges::find_if(
+      copies, [](const Copy& each) { return each.table.records.contains(tally_key) && adds_up(each.table); });
+  if (sound != copies.end()) copy.table.records = sound->table.records;
+  return sound != copies.end();
+}
+
 // Whether the log of `other` may be the start of that of `chosen`, or all of it, and neither database is
 // further.
 bool can_vote(const Inventory& other, const Inventory& chosen) {
@@ -189,6 +199,7 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
   };
   // Logs that lost their ends, or were backed up before their databases, lack writes that those have applied.
   const auto take_any_later_database = [&](const Inventory& chosen, Copy& copy) {
+    const Version own = copy.last_write;
     for (const Inventory& other : sealed) {
       if (other.era != chosen.era || other.applied <= chosen.position.second) continue;
       if (!fetch(other).value && other.doubted) continue;
@@ -197,6 +208,7 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
           theirs.last_write > copy.last_write)
         copy = std::move(theirs);
     }
+    return copy.last_write != own;
   };
   for (const Inventory& each : sealed) {
     if (each.progress() == sealed.front().progress() || can_vote(each, sealed.front())) begin_fetch(each);
@@ -213,9 +225,13 @@ Fetched fetch_newest(std::vector<Inventory> sealed, Peers& peers, bool overridde
         if (const std::optional<json>& theirs = fetch(other).value) fill_in(copy, theirs->get<Copy>());
       }
       if (copy.damaged.empty()) {
-        settle_differences(copy, whole_copies_like(each, copy));
-        take_any_later_database(each, copy);
-        return {std::move(copy), each};
+        std::vector<Copy> copies = whole_copies_like(each, copy);
+        settle_differences(copy, copies);
+        if (take_any_later_database(each, copy)) copies.clear();
+        if (settle_by_tally(copy, copies)) return {std::move(copy), each};
+        copy.damaged.emplace_back();  // a record of which nothing is known
+        incomplete = {std::move(copy), each};
+        break;
       }
       if (!incomplete) incomplete = {std::move(copy), each};
       answer = {.error = "a record in etcd's database is damaged"};
@@ -354,6 +370,7 @@ Layout hand_over(const Handover& plan, Peers& peers) {
   const auto sealed = json(demand_of_all(peers, plan.staying, "seal", seal)).get<std::vector<Inventory>>();
   auto [newest, source, losses, lapse] = plan.old.era == 0 ? Fetched{} : newest_copy(plan, sealed, peers);
   Table& table = newest.table;
+  table.records.erase(tally_key);
   if (plan.approve) plan.approve(table, losses);
 
   std::vector<Holder> staying = offers_in(sealed);

@@ -1,7 +1,7 @@
-// A sum over a site's records, which is stored beside them.
+// A sum over the records in an etcd, which is stored beside them as the *tally*.
 //
 // A member of etcd with an old page or a damaged tree gives records that each pass their checksum, but are
-// not the latest, or not all. The keepers may be able to reach no second member to compare it with.
+// not the latest, or not all. There may be no second member to compare it with.
 #pragma once
 
 #include "catalog/table.hpp"
@@ -15,15 +15,27 @@ class RecordSum {
  public:
   explicit RecordSum(const std::vector<Record>& records = {});
 
-  // Requires: it is of `before`.
-  [[nodiscard]] RecordSum after(const std::vector<Write>& writes, const Table& before) const;
-  [[nodiscard]] std::string text() const { return std::to_string(sum_); }
+  [[nodiscard]] std::string text_after(const std::vector<Write>& writes) const;
+  // Whether it is conditional on an earlier leader's record than the one summed, and so can never land.
+  [[nodiscard]] bool is_too_late(const Transaction& transaction) const;
+  // It does no harm to apply the same writes twice.
+  void apply(const std::vector<Write>& writes);
 
  private:
+  [[nodiscard]] std::uint64_t sum_after(const std::vector<Write>& writes) const;
+
+  std::map<std::string, std::uint64_t> shares_;
   std::uint64_t sum_ = 0;
+  Version leadership_ = absent;
 };
 
-// Takes the stored tally out of all the `records`, and returns false if they do not add up to it.
-[[nodiscard]] bool check_tally(std::vector<Record>& records);
+// Adds the write of the tally. A writer that has no `sum` erases it, unless it changes nothing that counts.
+void add_tally(std::vector<Write>& writes, const RecordSum* sum);
+
+// Whether all the `records` add up to the tally among them, if there is one.
+[[nodiscard]] bool adds_up(const std::vector<Record>& records);
+[[nodiscard]] inline bool adds_up(const Table& table) { return adds_up(table.select("", true)); }
+
+void remove_tally(std::vector<Record>& records);
 
 }  // namespace troth::catalog

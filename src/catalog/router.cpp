@@ -8,6 +8,7 @@ namespace {
 // The holder of files is locked through a try, and must be free before long to be sealed.
 constexpr Duration max_file_try = 3s;
 constexpr Duration max_relayed_try = 5s;  // which takes one of the threads that answer the other holders
+constexpr Duration summing_limit = 30s;
 
 json file_question(const Layout& layout, Instant deadline) {
   // The holder gives up a little sooner than we do, so that its answer arrives.
@@ -38,7 +39,11 @@ Listing Router::read(const std::string& key, bool as_prefix, Instant deadline) {
         listing = answer.value->get<Listing>();
       }
     }
-    if (listing.status == Status::ok) return listing;
+    if (listing.status == Status::ok) {
+      remove_tally(listing.records);
+      if (const std::scoped_lock lock(mutex_); key.empty()) listed_in_ = layout.token;
+      return listing;
+    }
     peers_.hurry();
   } while (network_.rest(deadline));
   return {};
@@ -84,7 +89,7 @@ Outcome Router::write(const Transaction& transaction, Instant deadline) {
     if (has_changed_sides(layout)) return {Status::conflict};
     Outcome outcome;
     if (layout.etcd) {
-      outcome = etcd_for(layout)->write(transaction, deadline);
+      outcome = write_etcd(layout, transaction, deadline);
     } else if (layout.era != 0) {
       json question = file_question(layout, deadline);
       question["transaction"] = transaction;
@@ -101,6 +106,37 @@ Outcome Router::write(const Transaction& transaction, Instant deadline) {
     peers_.hurry();
   } while (network_.rest(deadline));
   return {};
+}
+
+void Router::vouch_for(const std::vector<Record>* records) {
+  const std::scoped_lock lock(sum_mutex_, mutex_);
+  sum_ = records == nullptr ? std::nullopt : std::optional(RecordSum(*records));
+  summed_in_ = listed_in_;
+}
+
+Outcome Router::write_etcd(const Layout& layout, const Transaction& transaction, Instant deadline) {
+  std::unique_lock lock(sum_mutex_);
+  // A handover may have changed the records.
+  if (sum_ && summed_in_ != layout.token) {
+    const Instant began = now();
+    if (read_etcd(layout, leader_key, false, deadline).status != Status::ok) return {};
+    const Listing all = read_etcd(layout, "", true, began + summing_limit);
+    if (all.status != Status::ok) return {};
+    sum_.emplace(all.records);
+    summed_in_ = layout.token;
+    deadline += now() - began;
+  }
+  if (sum_ && sum_->is_too_late(transaction)) return {Status::conflict};
+  Transaction tallied = transaction;
+  add_tally(tallied.writes, sum_ ? &*sum_ : nullptr);
+  if (!sum_) {
+    lock.unlock();
+    return etcd_for(layout)->write(tallied, deadline);
+  }
+  const Outcome outcome = etcd_for(layout)->write(tallied, deadline);
+  // Its writer repeats one whose outcome is unknown, until it has landed.
+  if (outcome.status == Status::ok || outcome.status == Status::unknown) sum_->apply(transaction.writes);
+  return outcome;
 }
 
 Listing Router::serve_read(const json& question) {

@@ -31,7 +31,8 @@ Options completed(Options options) {
   if (!options.cluster) options.cluster = [] { return "any"; };
   if (!options.may_create) options.may_create = [] { return true; };
   if (!options.digest) options.digest = digest_of_all;
-  options.digest = [digest = std::move(options.digest)](const std::vector<Record>& records) {
+  options.digest = [digest = std::move(options.digest)](std::vector<Record> records) {
+    remove_tally(records);
     try {
       return digest(records);
     } catch (const std::exception&) {
@@ -102,7 +103,7 @@ class OwnCatalog {
   OwnCatalog(const OwnCatalog&) = delete;
   OwnCatalog& operator=(const OwnCatalog&) = delete;
 
-  Store& store() { return router_; }
+  Router& store() { return router_; }
   [[nodiscard]] std::string contact() const { return port_.endpoint(); }
   [[nodiscard]] std::set<std::uint16_t> etcd_ports() const { return replica_.etcd_ports(); }
   Peers& peers() { return peers_; }
@@ -291,9 +292,9 @@ Service::Service(const security::Credentials& credentials, Options options)
 
 Service::~Service() { stop(); }
 
-Store& Service::store() { return parts_->own ? parts_->own->store() : *parts_->site; }
+Store& Service::store() { return parts_->own ? static_cast<Store&>(parts_->own->store()) : *parts_->site; }
 
-Store& Service::unchecked_store() { return parts_->own ? parts_->own->store() : parts_->site->unchecked(); }
+Store& Service::unchecked_store() { return parts_->own ? store() : parts_->site->unchecked(); }
 
 std::string Service::contact() const { return parts_->own ? parts_->own->contact() : ""; }
 
@@ -378,7 +379,8 @@ void Service::note_forgotten(const std::vector<std::string>& machines) {
 }
 
 void Service::vouch_for(const std::vector<Record>& records, Canvass canvass) {
-  if (parts_->site) parts_->site->vouch_for(records, std::move(canvass));
+  if (parts_->own) return parts_->own->store().vouch_for(canvass ? &records : nullptr);
+  parts_->site->vouch_for(records, std::move(canvass));
 }
 
 bool Service::has_run_on(bool is_witness) {

@@ -171,10 +171,11 @@ class Service final : public Access {
   // a restore, they do not stop it. It waits up to 20 s for the holders among them to be removed.
   void note_forgotten(const std::vector<std::string>& machines);
 
-  // Says that these are all the records, and that from now on only this machine writes. If a site's etcd then
-  // comes back from a snapshot, what it lacks is written again, provided that no other machine has heard of
-  // a later writer. If it restarts while a follower may have had another leader, writes throw
-  // std::runtime_error from then on. An empty `canvass` ends all that.
+  // Says that these are all the records, and that from now on only this machine writes, one transaction at a
+  // time. Each write to an etcd then stores their sum. If a site's etcd then comes back from a snapshot, what
+  // it lacks is written again, provided that no other machine has heard of a later writer. If it restarts
+  // while a follower may have had another leader, writes throw std::runtime_error from then on. An empty
+  // `canvass` ends all that.
   void vouch_for(const std::vector<Record>& records, Canvass canvass);
 
   // For a new leader, once it has read all the records. False if they may be from a backup, and

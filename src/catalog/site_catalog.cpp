@@ -375,7 +375,8 @@ Listing SiteCatalog::read_all(Instant deadline) {
   for (std::size_t left = options_.site_etcd.endpoints.size(); left > 0; --left) {
     Listing listing = checked_.read("", true, deadline);
     std::erase_if(listing.records, is_bookkeeping);
-    if (check_tally(listing.records)) {  // as it is if there was no answer
+    if (adds_up(listing.records)) {  // as it does if there was no answer
+      remove_tally(listing.records);
       adds_up_ = true;
       return listing;
     }
@@ -409,20 +410,17 @@ Outcome SiteCatalog::write(const Transaction& transaction, Instant deadline) {
     if (condition.version <= base) return {Status::conflict};
     condition.version -= base;
   }
-  marked.writes.push_back({own.key(), ""});
-  if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
-    if (run_) marked.writes.back().value = json(*run_).dump();
-    marked.writes.push_back({tally_key, tally_.after(transaction.writes, vouched_).text()});
-  } else if (std::ranges::count(transaction.writes, leader_key, &Write::key) <
-             std::ssize(transaction.writes)) {
-    marked.writes.push_back({tally_key, std::nullopt});
+  {
+    const std::scoped_lock lock(vouching_mutex_);
+    add_tally(marked.writes, canvass_ ? &tally_ : nullptr);
+    marked.writes.push_back({own.key(), canvass_ && run_ ? json(*run_).dump() : ""});
   }
   Outcome outcome = checked_.write(marked, deadline);
   in_epoch.unlock();
   // Its writer repeats one whose outcome is unknown, or reads that it has landed, and then confirms it.
   if (outcome.status == Status::ok || outcome.status == Status::unknown) {
-    if (const std::scoped_lock lock(vouching_mutex_); canvass_) {
-      tally_ = tally_.after(transaction.writes, vouched_);
+    if (const std::scoped_lock lock(vouching_mutex_); canvass_ && !tally_.is_too_late(transaction)) {
+      tally_.apply(transaction.writes);
       vouched_.apply(transaction.writes);
     }
     may_have_landed_ = outcome.status == Status::unknown;
@@ -459,7 +457,7 @@ void SiteCatalog::hear(const std::string& news) {
 std::string SiteCatalog::problem() const {
   const std::string failure = (fit_ ? checked_ : unchecked_).last_failure();
   const std::scoped_lock lock(mutex_);
-  if (!failure.empty()) return std::string(no_answer) + failure;
+  if (!failure.empty()) return describe_failure(failure);
   if (!adds_up_ && objection_.empty()) {
     return fmt::format(
         "the site's etcd gives old records, or lacks some; mend it, or take them as they are with `troth "

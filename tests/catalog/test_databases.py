@@ -205,3 +205,51 @@ exec {shutil.which("etcd")} "$@"
         for machine in self.machines:
             machine.start("resume", etcd="etcd" if machine is self.machines[0] else their_etcd)
         self.assertEqual(self.records(), {"job a": before["job a"], "job c": "last", "job d": "later"})
+
+    def vouch(self) -> None:
+        """As a coordinator does."""
+        self.assertEqual(self.machines[0].process.ask({"verb": "vouch", "timeout_ms": 30_000})["status"], Status.OK)
+
+    def restart_with_an_old_page_in_every_database(self, etcd: str) -> None:
+        """So no copy outvotes another."""
+        self.vouch()
+        for key in ("job a", "job b"):
+            self.write({key: "x" * 600})
+        self.compact("job b")
+        self.write({"job b": None, "job c": "last"})
+        self.await_in_databases("job c")
+        self.kill_all()
+        for database in self.root.glob("m*/etcd-*/member/snap/db"):
+            database.write_bytes(without_record(database.read_bytes(), b"/job a"))
+        for machine in self.machines:
+            machine.start("resume", etcd=etcd)
+
+    def test_an_old_page_that_no_copy_outvotes_is_mended_from_the_log(self) -> None:
+        self.restart_with_an_old_page_in_every_database("etcd")
+        self.assertEqual(self.records().keys(), {"job 0", "job a", "job c"})
+
+    def test_if_no_log_can_be_replayed_it_is_lost_only_at_the_operators_word(self) -> None:
+        no_replay = self.root / "no-replay"
+        no_replay.write_text(f"""#!/bin/sh
+for word; do case $word in --data-dir=*reader) [ -d "${{word#*=}}/member/snap" ] || exit 1;; esac; done
+exec {shutil.which("etcd")} "$@"
+""")
+        no_replay.chmod(0o700)
+        self.restart_with_an_old_page_in_every_database(str(no_replay))
+        first = self.machines[0]
+        self.assert_stalled(first, "a record is damaged in every copy")
+        first.process.ask({"verb": "give_up_on", "machines": [first.name]})
+        self.assertEqual(self.records().keys(), {"job 0", "job c"})
+
+    def test_the_sum_follows_the_records_from_one_era_into_the_next(self) -> None:
+        self.vouch()
+        self.write({"job a": "first"})
+        era = self.machines[0].health()["era"]
+        self.machines[0].process.ask({"verb": "end_era"})
+        wait_until(lambda: self.machines[0].health()["era"] > era, "the era has ended")
+        self.machines[1].put("job b")  # as a handover may change the records, unknown to their writer
+        self.machines[0].put("job c")
+        self.kill_all()
+        for machine in self.machines:
+            machine.start("resume")
+        self.assertEqual(self.records().keys(), {"job 0", "job a", "job b", "job c"})
