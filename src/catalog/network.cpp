@@ -8,6 +8,7 @@
 #include <boost/beast/http/write.hpp>
 #include <sstream>
 
+#include "catalog/etcd_login.hpp"
 #include "control/acceptor.hpp"
 
 namespace troth::catalog {
@@ -34,6 +35,7 @@ keeper::Timeout time_until(Instant deadline) {
 bool post_to_etcd(Connection& etcd, const Request& request, Reply& reply) {
   http::request<http::string_body> message(http::verb::post, request.verb, 11, request.body);
   message.set(http::field::host, request.endpoint);
+  if (!request.token.empty()) message.set(http::field::authorization, request.token);
   message.prepare_payload();
   std::ostringstream text;
   text << message;
@@ -98,7 +100,18 @@ keeper::Caller Network::current_caller() const {
   return caller_;
 }
 
+void Network::log_in(const std::string& user, const std::filesystem::path& password_file) {
+  if (!user.empty() || !password_file.empty()) login_ = std::make_unique<EtcdLogin>(user, password_file);
+}
+
 Reply Network::exchange(const Request& request, Instant deadline,
+                        const std::function<bool()>& may_send) const {
+  const auto send = [&](const Request& each) { return transmit(each, deadline, may_send); };
+  const auto ask = [&](const Request& each) { return transmit(each, deadline, [] { return true; }); };
+  return login_ ? login_->call(request, send, ask, deadline) : send(request);
+}
+
+Reply Network::transmit(const Request& request, Instant deadline,
                         const std::function<bool()>& may_send) const {
   Reply reply{.maybe_delivered = false};
   try {

@@ -13,6 +13,7 @@ struct Request {
   std::string body;
   // Otherwise its connection is closed at the deadline, which tells the server to drop it.
   bool may_finish_late = false;
+  std::string token;  // of an EtcdLogin
 };
 
 struct Reply {
@@ -21,6 +22,8 @@ struct Reply {
   bool refused = false;  // the machine is up, and nothing listens there
   std::string body;      // unless `ok`, what went wrong
 };
+
+class EtcdLogin;
 
 // Thread-safe.
 class Network {
@@ -39,6 +42,10 @@ class Network {
 
   // Later calls are made with `tls`, which this object closes too.
   void call_with(const keeper::Tls& tls);
+
+  // All calls are made as that user of an etcd, unless both are empty. Call it before any. May throw.
+  void log_in(const std::string& user, const std::filesystem::path& password_file);
+  [[nodiscard]] bool has_login() const { return login_ != nullptr; }
 
   // `done` runs on another thread, perhaps a few seconds after the deadline, and not at all if the request
   // could not be started. Nothing is sent after the deadline.
@@ -60,11 +67,15 @@ class Network {
   // `may_send` is asked just before the first byte goes.
   [[nodiscard]] Reply exchange(const Request& request, Instant deadline,
                                const std::function<bool()>& may_send) const;
+  // The same, with no login.
+  [[nodiscard]] Reply transmit(const Request& request, Instant deadline,
+                               const std::function<bool()>& may_send) const;
 
   const keeper::Tls tls_;
   mutable std::mutex mutex_;  // guards the next two
   keeper::Caller caller_;
   std::vector<keeper::Tls> later_tls_;
+  std::unique_ptr<EtcdLogin> login_;
   keeper::Descriptor listener_;
   std::atomic<bool> stopped_ = false;
   keeper::ThreadGroup threads_;

@@ -273,6 +273,7 @@ class Service::Parts {
         network(at_site() ? keeper::Tls(options.site_etcd.authority, options.site_etcd.client)
                           : keeper::Tls(credentials)) {
     if (at_site()) {
+      network.log_in(options.site_etcd.user, options.site_etcd.password_file);
       site = std::make_unique<SiteCatalog>(credentials, options, network);
     } else {
       own = std::make_unique<OwnCatalog>(credentials, options, network);

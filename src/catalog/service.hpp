@@ -38,6 +38,8 @@ struct SiteEtcd {
   std::vector<std::string> endpoints;  // "https://host:port"; empty means that the keepers hold the catalog
   std::filesystem::path authority;
   security::CertificateFiles client;
+  std::string user;  // optional, with the next
+  std::filesystem::path password_file;
 };
 
 // See split.hpp.

@@ -7,6 +7,7 @@
 
 #include "base/text.hpp"
 #include "base/whole_file.hpp"
+#include "catalog/etcd_login.hpp"
 #include "catalog/etcd_version.hpp"
 
 namespace troth::catalog {
@@ -15,7 +16,6 @@ namespace {
 constexpr std::string_view progress_prefix = "progress/";
 constexpr std::string_view bookkeeping_prefix = "progress";  // of those, and of the next
 constexpr const char* doubts_key = "progress-doubted";
-constexpr std::string_view no_answer = "the site's etcd does not answer: ";
 constexpr Duration site_override_limit = 2s;
 constexpr Duration write_back_limit = 30s;  // for each step
 constexpr Duration version_limit = 300ms;   // which an endpoint that is silent costs once
@@ -36,6 +36,11 @@ std::vector<std::string> parse_endpoints(const std::vector<std::string>& urls) {
   return endpoints;
 }
 
+std::string describe_failure(const std::string& failure) {
+  const std::string advice = advice_on_roles(failure);
+  return "the site's etcd does not answer: " + (advice.empty() ? std::string(clip(failure, 200)) : advice);
+}
+
 Version version_base(std::uint64_t epoch) { return epoch << 48U; }
 
 bool is_mark(const Record& record) { return record.key.starts_with(progress_prefix); }
@@ -54,7 +59,7 @@ std::function<void(const std::string&)> failure_logger(const Options& options) {
     const std::scoped_lock lock(logged->mutex);
     std::erase_if(logged->when,
                   [](const auto& each) { return now() > each.second + repeated_failure_pause; });
-    if (logged->when.try_emplace(failure, now()).second) log(std::string(no_answer) + failure);
+    if (logged->when.try_emplace(failure, now()).second) log(describe_failure(failure));
   };
 }
 
@@ -87,8 +92,10 @@ SiteSurvey survey_site(Network& network, const std::vector<std::string>& urls, I
   bool answered = false;
   for (const Reply& reply : network.call(std::move(requests), deadline)) {
     const json status = json::parse(reply.body, nullptr, false);
+    // Only versions far later than those that are refused ask for a role here.
+    answered = answered || lacks_role(reply.body);
     if (!reply.ok || !status.is_object()) {
-      survey.silence = std::string(no_answer) + std::string(clip(reply.body, 200));
+      survey.silence = describe_failure(reply.body);
       continue;
     }
     answered = true;
@@ -97,6 +104,18 @@ SiteSurvey survey_site(Network& network, const std::vector<std::string>& urls, I
   }
   if (answered) survey.silence.clear();
   return survey;
+}
+
+std::string try_site_login(Network& network, const std::vector<std::string>& urls, Instant deadline) {
+  std::vector<Request> requests;
+  for (const std::string& endpoint : parse_endpoints(urls))
+    requests.push_back({endpoint, "/v3/kv/range", R"({"key": "L3Ryb3RoLw=="})"});  // which is /troth/
+  for (const Reply& reply : network.call(std::move(requests), deadline)) {
+    // Its role may be for one cluster's keys alone.
+    if (!reply.ok && !(network.has_login() && lacks_role(reply.body)) && !advice_on_roles(reply.body).empty())
+      return describe_failure(reply.body);
+  }
+  return "";
 }
 
 SiteCatalog::SiteCatalog(const security::Credentials& credentials, const Options& options, Network& network)

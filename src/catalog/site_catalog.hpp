@@ -29,6 +29,9 @@ struct SiteSurvey {
 };
 [[nodiscard]] SiteSurvey survey_site(Network& network, const std::vector<std::string>& urls,
                                      Instant deadline);
+// "", or a sentence if the etcd has its roles on and does not know who calls.
+[[nodiscard]] std::string try_site_login(Network& network, const std::vector<std::string>& urls,
+                                         Instant deadline);
 
 // Thread-safe.
 class SiteCatalog final : public Backend {

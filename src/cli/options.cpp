@@ -99,6 +99,10 @@ void add_machine_options(CLI::App& command, Json& settings) {
   add_path_setting(command, settings, "--etcd-ca", "etcd_authority", "That etcd's certificate authority");
   add_path_setting(command, settings, "--etcd-cert", "etcd_certificate", "A client certificate for it");
   add_path_setting(command, settings, "--etcd-key", "etcd_key", "That certificate's key");
+  add_setting<std::string>(command, settings, "--etcd-user", "etcd_user",
+                           "A user of that etcd, if it has its roles on");
+  add_path_setting(command, settings, "--etcd-password-file", "etcd_password_file",
+                   "A file with that user's password");
 }
 
 void add_cluster_options(CLI::App& command, ClusterOptions& options) {

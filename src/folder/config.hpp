@@ -53,11 +53,14 @@ struct Config {
   std::string etcd_authority;
   std::string etcd_certificate;
   std::string etcd_key;
+  std::string etcd_user;
+  std::string etcd_password_file;
 };
 TROTH_JSON(Config, name, failure_domain, join, cluster, founding_machines, listen, advertise, subnet, ports,
            last_port, last_address, last_dir, nodes, workers, memory_bytes, tcp, machines_on_host,
            checkpoint_dir, leaves_checkpoints, outlives_lease, etcd_program, etcd_endpoints, etcd_authority,
-           etcd_certificate, etcd_key, home, copy, launched, one_disk, grace_seconds, last_checkpoint_dir)
+           etcd_certificate, etcd_key, etcd_user, etcd_password_file, home, copy, launched, one_disk,
+           grace_seconds, last_checkpoint_dir)
 
 // A value of Config::cluster, and how it begins in a cluster that 0.1.0 or 0.2.0 founded (see lineage.hpp).
 inline constexpr const char* not_yet_joined = "none";

@@ -28,9 +28,9 @@ class SiteEtcd:
         self.start()
         test.addCleanup(self.stop)
 
-    def certify(self, host: str) -> None:
+    def certify(self, host: str, subject: str = "/CN=site") -> None:
         signer = ("-CA", self.authority, "-CAkey", self.keys / "authority.key")
-        names = ("-config", "/dev/null", "-subj", "/CN=site", "-addext", f"subjectAltName=IP:{host},IP:127.0.0.1")
+        names = ("-config", "/dev/null", "-subj", subject, "-addext", f"subjectAltName=IP:{host},IP:127.0.0.1")
         files = ("-key", self.key, "-out", self.certificate)
         subprocess.run(["openssl", "req", "-x509", *files, *signer, *names], check=True)
 
@@ -63,12 +63,12 @@ class SiteEtcd:
             self.test.addCleanup(member.stop)
         return members
 
-    def post(self, path: str, body: bytes) -> tuple[int, bytes]:
+    def post(self, path: str, body: bytes, token: str = "") -> tuple[int, bytes]:
         client = ssl.create_default_context(cafile=self.authority)
         client.verify_flags &= ~ssl.VERIFY_X509_STRICT
         client.load_cert_chain(self.certificate, self.key)
         with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", self.port, context=client)) as etcd:
-            etcd.request("POST", path, body)
+            etcd.request("POST", path, body, {"Authorization": token} if token else {})
             answer = etcd.getresponse()
             return answer.status, answer.read()
 

@@ -199,11 +199,13 @@ void check_disk(std::vector<Finding>& findings, const fs::path& folder, const ke
 }
 
 Finding check_site_etcd(const keeper::Config& config) {
-  constexpr const char* remedy = "check --etcd-endpoints, --etcd-ca, --etcd-cert and --etcd-key";
+  constexpr const char* remedy = "check --etcd-endpoints and the other options that begin with --etcd-";
   try {
     catalog::Network network(keeper::Tls(config.etcd_authority, {config.etcd_certificate, config.etcd_key}));
+    network.log_in(config.etcd_user, config.etcd_password_file);
     const catalog::SiteSurvey survey = catalog::survey_site(network, config.etcd_endpoints, now() + 5s);
-    const std::string& trouble = survey.objection.empty() ? survey.silence : survey.objection;
+    std::string trouble = survey.objection.empty() ? survey.silence : survey.objection;
+    if (trouble.empty()) trouble = catalog::try_site_login(network, config.etcd_endpoints, now() + 5s);
     return judge(trouble.empty(), Grade::problem, "etcd",
                  trouble.empty() ? "the site's own answers" : trouble, remedy);
   } catch (const std::runtime_error& error) {
