@@ -5,6 +5,7 @@
 #include "runtime/checkpoint/saver.hpp"
 #include "runtime/place/move_cost.hpp"
 #include "runtime/task/cut.hpp"
+#include "runtime/task/lingerers.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -188,7 +189,7 @@ Duration Checkpointer::price_of(Duration work) const {
 
 std::optional<Answer> Checkpointer::when_saved() {
   if (saving_.load()) return std::nullopt;
-  outcome_.part.has_running_task = has_passed_task_;
+  outcome_.part.has_running_task = has_passed_task_ || passes_lingerer(domain_, epoch_);
   outcome_.part.is_overtaken = std::exchange(has_lapsed_, false);
   if (outcome_.part.is_overtaken) ++lapses_;
   if (!outcome_.error.empty()) host_.save_failed(epoch_, outcome_.error);

@@ -13,9 +13,12 @@ struct Seat final : Errand {
   void run_on(Worker& worker) override;
 
   std::uint64_t name = 0;
-  SpinLock lock;  // orders the next two
+  SpinLock lock;  // orders the next four
   std::atomic<bool> is_awaited{true};
   SharedVector<Task*> held;
+  bool is_occupied = false;
+  Task* handed =
+      nullptr;  // to its worker, since a paused domain starts no task, and its final cut wants the value
   SharedVector<char> file;  // of its value; it never changes once that is no longer awaited
   std::atomic<Epoch> taken_in{0};
 };
@@ -169,6 +172,10 @@ void Seat::run_on(Worker& worker) {
   Domain& domain = worker.domain();
   WorkerState& thread = worker.thread();
   thread.is_seated.store(true);
+  {
+    const std::lock_guard hold(lock);
+    is_occupied = true;
+  }
   Duration time{};
   while (is_awaited.load() && !(domain.uplink.sealed.load() && domain.scheduler.is_paused())) {
     worker.follow_epoch();
@@ -184,6 +191,14 @@ void Seat::run_on(Worker& worker) {
   }
   thread.work_nanoseconds.add(time.count());
   thread.is_seated.store(false);
+  std::unique_lock hold(lock);
+  is_occupied = false;
+  if (handed == nullptr || domain.uplink.sealed.load()) return;
+  hold.unlock();
+  worker.run(*handed);
+  worker.share_successor();
+  hold.lock();
+  handed = nullptr;
 }
 
 void seat_lingerers(ThreadContext& context) {
@@ -210,7 +225,14 @@ void hear_of_lingerers(Worker& context, const launch::LingererNews& news) {
     }
     const std::lock_guard hold(seat.lock);
     seat.is_awaited.store(false);
-    for (Task* const task : seat.held.items()) context.make_ready(*task);
+    const bool hands_over = seat.is_occupied && !seat.file.empty() && context.domain().scheduler.is_paused();
+    for (Task* const task : seat.held.items()) {
+      if (hands_over && task->spec.name == seat.name && seat.handed == nullptr) {
+        seat.handed = task;
+      } else {
+        context.make_ready(*task);
+      }
+    }
   }
 }
 
@@ -225,7 +247,16 @@ void free_seats(ThreadContext& context) {
 
 bool awaits_lingerer(const Domain& domain, const Task& task) {
   return std::ranges::any_of(seats_of(domain), [&](const Seat& seat) {
-    return seat.is_awaited.load() && std::ranges::count(seat.held.items(), &task) != 0;
+    return seat.handed == &task ||
+           (seat.is_awaited.load() && std::ranges::count(seat.held.items(), &task) != 0);
+  });
+}
+
+bool passes_lingerer(const Domain& domain, Epoch epoch) {
+  return std::ranges::any_of(seats_of(domain), [&](Seat& seat) {
+    const std::lock_guard hold(seat.lock);
+    return (seat.is_awaited.load() && !seat.held.empty()) || seat.handed != nullptr ||
+           seat.taken_in.load() > epoch;
   });
 }
 

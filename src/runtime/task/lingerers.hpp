@@ -47,6 +47,10 @@ void free_seats(ThreadContext& context);
 // Any thread may call it. As `taken` in launch/lingering.hpp.
 [[nodiscard]] std::vector<std::pair<std::uint64_t, Epoch>> taken_values(const Domain& domain);
 
+// Whether the cut that ends this epoch lacks the work of a lingerer that a task waits for. A hold then waits
+// for it, as for any running task.
+[[nodiscard]] bool passes_lingerer(const Domain& domain, Epoch epoch);
+
 // If a lingerer has the task's name, the task is to go to that one's domain, stay there, and be looked at
 // soon. Requires: no domain has admitted it.
 void steer_to_lingerer(const Domain& domain, Task& task);

@@ -53,7 +53,7 @@ class LingeringCase(ClusterTest):
         self.await_checkpoint(self.name, attempt + 1)
 
     def finish(self, runs: int) -> Any:
-        self.release()
+        self.release_file.mkdir(exist_ok=True)
         report = self.wait(self.name)
         self.assertEqual((report["result"], report["leaked_promises"], len(self.notes("slow"))), ("100000", 0, runs))
         for task in ("slow", "coroutine", "tool"):
@@ -161,6 +161,19 @@ class LingeringTest(LingeringCase):
         os.kill(self.machine(self.home)["keeper_pid"], signal.SIGTERM)
         eventually("it begins again", lambda: len(self.notes("slow")) == 2)
         self.finish(runs=2)
+
+    def test_a_hold_waits_for_it(self) -> None:
+        self.begin()
+        self.lose_node()
+        hold = self.start("hold", "--dir", self.dir, self.name)
+        eventually("it is saving", lambda: hold.poll() is not None or "saving" in self.job(self.name)["waiting"])
+        before = self.job(self.name)["checkpoints"]
+        eventually("a cut has passed it",
+                   lambda: hold.poll() is not None or self.job(self.name)["checkpoints"] > before + 1)
+        self.release()
+        self.assertNotIn("could not be saved", hold.communicate(timeout=PATIENCE_SECONDS)[1])
+        self.troth("resume", self.name)
+        self.finish(runs=1)
 
     def test_a_hold_stops_it_and_so_does_a_cancel(self) -> None:
         self.begin()
