@@ -2,6 +2,7 @@
 #pragma once
 
 #include <fmt/format.h>
+#include "base/terminal_text.hpp"
 #include "control/connection.hpp"
 #include "control/loop.hpp"
 
@@ -13,12 +14,13 @@ using keeper::Json;
 using keeper::Names;
 namespace fs = std::filesystem;
 
+// As it is, with any control characters.
 void write_remark(std::string_view text);
 
 // Prints on stderr. If nobody can read that any more, the command still has its work to finish.
 template <class... Arguments>
 void remark(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  write_remark(fmt::format(format, std::forward<Arguments>(arguments)...));
+  write_remark(as_text(fmt::format(format, std::forward<Arguments>(arguments)...)));
 }
 
 // From now on remarks are dropped while stderr has stalled, as it does when the host of srun dies.

@@ -85,12 +85,12 @@ void explain_catalog(const fs::path& dir, Json& status) {
 std::string one_line(std::string text) {
   std::ranges::replace_if(
       text, [](unsigned char each) { return each < ' ' || each == 0x7f; }, ' ');
-  return text;
+  return as_text(text);
 }
 
 void ProgressLine::show(const std::string& text) {
   if (winsize window{}; ::ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 1) {
-    remark("\r{}\033[K", one_line(text).substr(0, window.ws_col - 1U));
+    write_remark(fmt::format("\r{}\033[K", clip(one_line(text), window.ws_col - 1U)));
     drawn_ = true;
   } else if (keeper::now() >= next_) {
     remark("{}\n", one_line(text));
@@ -99,7 +99,7 @@ void ProgressLine::show(const std::string& text) {
 }
 
 void ProgressLine::interject(const std::string& text) {
-  remark("{}{}\n", std::exchange(drawn_, false) ? "\r\033[K" : "", one_line(text));
+  write_remark(fmt::format("{}{}\n", std::exchange(drawn_, false) ? "\r\033[K" : "", one_line(text)));
 }
 
 ProgressLine::~ProgressLine() {
@@ -170,7 +170,7 @@ void print_status(const Json& status) {
                                                                   : text_of(machine, "state"),
                     text_of(machine, "nodes"), text_of(machine, "workers"), text_of(machine, "address"),
                     fmt::format("{}", fmt::join(machine.value("jobs", Names()), " "))});
-    if (has_labels) rows.back().insert(rows.back().end() - 1, machine.value("failure_domain", ""));
+    if (has_labels) rows.back().insert(rows.back().end() - 1, text_of(machine, "failure_domain"));
   }
   print_table(rows);
   if (const Names left = status.value("split_from", Names()); !left.empty()) {
@@ -182,7 +182,7 @@ void print_status(const Json& status) {
   }
   for (const Json& machine : status.at("machines")) {
     if (const std::string fault = machine.value("fault", ""); !fault.empty())
-      fmt::print("{}: {}\n", text_of(machine, "name"), fault);
+      fmt::print("{}: {}\n", text_of(machine, "name"), as_text(fault));
     if (machine.value("draining", Json()).is_string() && !text_of(machine, "draining").empty())
       fmt::print("{} cannot stop yet: {}\n", text_of(machine, "name"), text_of(machine, "draining"));
   }

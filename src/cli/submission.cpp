@@ -4,7 +4,6 @@
 #include <openssl/evp.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <regex>
@@ -258,9 +257,7 @@ Parcel wrap(const JobOptions& options) {
   if (!options.out.empty()) {
     require_writable(options.out);
     submission.out = fs::absolute(options.out);
-    if (::lgetxattr((fs::path(submission.out) / ".").c_str(), "user.troth", nullptr, 0) < 0 &&
-        errno == ENOTSUP)
-      submission.origins["lists_out"] = true;  // see keeper/machine/written_names.hpp
+    submission.origins["account"] = ::geteuid();  // whose links and lists the keepers may trust there
   }
   Names inputs = options.inputs;
   submission.sources = take_sources(inputs);

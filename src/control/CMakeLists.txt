@@ -1,7 +1,7 @@
 add_library(troth_control STATIC
   abandoned_drafts.cpp acceptor.cpp addresses.cpp caller.cpp carry.cpp checks.cpp connection.cpp diagnosis.cpp failure_domains.cpp
-  files.cpp findings.cpp job_environment.cpp loop.cpp policy.cpp process.cpp program_version.cpp unfinished_files.cpp
-  variables_file.cpp)
+  files.cpp findings.cpp guarded_folder.cpp job_environment.cpp loop.cpp policy.cpp process.cpp program_version.cpp
+  unfinished_files.cpp variables_file.cpp)
 target_link_libraries(troth_control PUBLIC troth_security)
 # The control plane waits for disks and peers, so optimising it harder buys only a slower build.
 target_compile_options(troth_control PUBLIC -O1)

@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "base/terminal_text.hpp"
 #include "control/thread_group.hpp"
 #include "memory/poison.hpp"
 
@@ -68,7 +69,8 @@ double unix_seconds() {
 }
 
 void log_line(const std::string& text) {
-  const std::string line = log_time(static_cast<std::int64_t>(unix_seconds() * 1000)) + " " + text + "\n";
+  const std::string line =
+      log_time(static_cast<std::int64_t>(unix_seconds() * 1000)) + " " + as_text(text) + "\n";
   if (unwritten_lines >= max_unwritten_lines) return;
   ++unwritten_lines;
   log_queue().post([line] {

@@ -62,7 +62,7 @@ Descriptor create_unfinished(const fs::path& path) {
 }
 
 void discard_unfinished(const fs::path& path) {
-  discard(path);
+  ::unlink(path.c_str());  // and no more: another account may have given that name to a folder
   if (Unfinished* const files = unfinished) {
     const std::lock_guard lock(files->mutex);
     files->paths.erase(path);

@@ -14,10 +14,14 @@ fs::path write_emitted(const fs::path& folder, const std::string& name, const Em
     draft = std::make_unique<Draft>(staging.drafts.empty() ? folder : staging.drafts);
     return std::bind_front(&Draft::append, draft.get());
   });
+  const auto announce = [&] { staging.announce(std::array{Staged{target, draft->blob()}}); };
   const bool is_input = result.inputs.contains(target);
   const bool is_spare = result.spare_names.contains(target);
   if (is_input || is_spare || (fs::exists(target) && std::ranges::count(result.files, target) > 0)) {
-    if (has_content(target, draft->blob())) return target;
+    if (has_content(target, draft->blob())) {
+      announce();
+      return target;
+    }
     const fs::path wanted = std::exchange(target, launch::spare_name(target, result.spare_names));
     result.spared.push_back(is_input   ? launch::spared_message(wanted, target)
                             : is_spare ? fmt::format("{} is the spare name of another file, so {} is {}",
@@ -25,8 +29,8 @@ fs::path write_emitted(const fs::path& folder, const std::string& name, const Em
                                                      target.string())
                                        : launch::shared_name_error(name) + ", which is " + target.string());
   }
-  staging.seal(draft->path());
-  staging.announce({&target, 1});
+  OpenFile(draft->path(), O_RDONLY | only_a_draft).sync();
+  announce();
   staging.release(draft->path());
   draft->publish(target);
   sync_name(target);

@@ -71,7 +71,25 @@ bool JobInputs::contains(const fs::path& file) const {
 std::string pin_of(const fs::path& file) { return to_text(survey(file).checksums); }
 
 bool has_content(const fs::path& file, const Blob& blob) {
-  return fs::file_size(file) == blob.bytes && identify(file).hash == blob.hash;
+  return fs::file_size(file) == blob.bytes && begins_with(file, blob);
+}
+
+bool begins_with(const fs::path& file, const Blob& start) {
+  Checksum checksum;
+  read_start({file, O_RDONLY | O_NONBLOCK}, file, start.bytes, std::bind_front(&Checksum::add, &checksum));
+  return checksum.blob().hash == start.hash;
+}
+
+void read_start(const Descriptor& file, const fs::path& path, std::uint64_t bytes, const Sink& sink) {
+  std::string chunk(std::min<std::uint64_t>(bytes, 128 << 10), '\0');
+  for (std::uint64_t done = 0; done < bytes;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        ::pread(file.get(), chunk.data(), std::min(chunk.size(), bytes - done), static_cast<off_t>(done)));
+    if (count < 0) throw_errno("cannot read " + path.string());
+    if (count == 0) return;
+    sink({chunk.data(), static_cast<std::size_t>(count)});
+    done += count;
+  }
 }
 
 Json origins_here(const fs::path& program) {

@@ -36,6 +36,9 @@ class JobInputs {
 [[nodiscard]] std::string pin_of(const fs::path& file);
 
 [[nodiscard]] bool has_content(const fs::path& file, const Blob& blob);
+// These two read no more than they must, and never wait for a pipe.
+[[nodiscard]] bool begins_with(const fs::path& file, const Blob& start);
+void read_start(const Descriptor& file, const fs::path& path, std::uint64_t bytes, const Sink& sink);
 
 // For Submission::origins. `program` is its path from here. It also has the "mode" of this user's new files.
 [[nodiscard]] Json origins_here(const fs::path& program);

@@ -1,6 +1,6 @@
 #include "folder/result_file.hpp"
 
-#include <sys/xattr.h>
+#include <sys/stat.h>
 
 #include <fmt/format.h>
 
@@ -99,14 +99,9 @@ Blob repack_result(const fs::path& head, const Sink& sink) {
   return checksum.blob();
 }
 
-void Staging::seal(const fs::path& draft) const {
-  if (takes_marks && ::setxattr(draft.c_str(), mark.c_str(), "", 0, 0) != 0)
-    throw_errno("cannot mark " + draft.string());
-  OpenFile(draft, O_RDONLY).sync();
-}
-
 void Staging::release(const fs::path& draft) const {
-  if (std::error_code no_modes; mode) fs::permissions(draft, *mode, no_modes);
+  // Some file systems have no modes.
+  if (mode) ::fchmod(Descriptor(draft, O_RDONLY | only_a_draft).get(), static_cast<mode_t>(*mode));
   require_leave();
 }
 
@@ -165,7 +160,8 @@ void ResultReader::close_file() {
   if (drafts_.empty()) return;
   const fs::path& path = drafts_.back().path();
   drafts_.back().publish(path);
-  start_writeback(OpenFile(path, O_RDONLY).descriptor());  // so that many files share one commit of a journal
+  start_writeback(OpenFile(path, O_RDONLY | only_a_draft)
+                      .descriptor());  // so that many files share one commit of a journal
 }
 
 void ResultReader::next_file() {
@@ -195,26 +191,57 @@ void ResultReader::fill_from_segments(const Filler& filler) const {
   filler(fillings);
 }
 
+// To read all that other machines have written would take longer than writing it did.
+std::vector<Staged> ResultReader::stage() {
+  constexpr std::uint64_t checked_bytes = 64 << 10;
+  const std::vector<launch::Extent> extents = rows_of<launch::Extent>(table_);
+  std::vector<Staged> all;
+  for (std::size_t index = 0, next = 0; index < drafts_.size(); ++index) {
+    const Draft& draft = drafts_[index];
+    Contents& contents = all.emplace_back(Staged{result_.files[index], draft.blob()}).contents;
+    if (extent_counts_[index] == 0) continue;
+    Checksum whole;
+    whole.add(contents.whole);
+    for (std::uint64_t left = extent_counts_[index]; left > 0; --left) {
+      const launch::Extent& extent = extents.at(next++);
+      whole.add(table_of(std::span(&extent.checksum, 1)));
+      contents.bytes += extent.bytes;
+    }
+    Checksum start;
+    read_start({draft.path(), O_RDONLY | only_a_draft}, draft.path(), std::min(contents.bytes, checked_bytes),
+               std::bind_front(&Checksum::add, &start));
+    contents = {contents.bytes, start.blob(), whole.blob().hash};
+  }
+  return all;
+}
+
 Unpacked ResultReader::publish(const Filler& filler) {
   if (failure_) std::rethrow_exception(failure_);
   if (!has_header_ || left_ > 0) throw std::runtime_error("the result is cut short");
   close_file();
   if (!segments_.empty()) fill_from_segments(filler);
-  for (const Draft& draft : drafts_) staging_.seal(draft.path());
+  for (const Draft& draft : drafts_) OpenFile(draft.path(), O_RDONLY | only_a_draft).sync();
   std::set taken(result_.files.begin(), result_.files.end());
   std::map<fs::path, fs::path> last_in_folder;
-  staging_.announce(result_.files);
+  std::vector<Staged> staged = stage();
+  std::vector<std::size_t> to_name;
   for (std::size_t index = 0; index < drafts_.size(); ++index) {
     fs::path& file = result_.files[index];
     if (result_.inputs.contains(file)) {
       if (has_content(file, identify(drafts_[index].path()))) continue;
       const fs::path input = std::exchange(file, launch::spare_name(file, taken));
-      result_.spare_names.insert(file);
-      staging_.announce({&file, 1});
+      result_.spare_names.insert(staged[index].file = file);
       result_.spared.push_back(launch::spared_message(input, file));
     }
+    to_name.push_back(index);
+  }
+  staging_.announce(staged);
+  for (const std::size_t index : to_name) {
+    const fs::path& file = result_.files[index];
     staging_.release(drafts_[index].path());
-    if (!last_in_folder.contains(file.parent_path())) make_durable_folder(file.parent_path());
+    if (!last_in_folder.contains(file.parent_path()) &&
+        (staging_.drafts.empty() || file.parent_path() != folder_))
+      make_durable_folder(file.parent_path());
     drafts_[index].publish_private(file);
     last_in_folder[file.parent_path()] = file;
   }

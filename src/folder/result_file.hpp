@@ -62,18 +62,32 @@ struct Unpacked {
   std::string sources;  // their digest
 };
 
+// By this a file is known again.
+struct Contents {
+  std::uint64_t bytes = 0;
+  Blob start;         // all of it, unless other machines have filled it from segments
+  std::string whole;  // a hash that equal files share, if they were made of the same pieces
+
+  Contents() = default;
+  explicit(false) Contents(const Blob& all) : bytes(all.bytes), start(all), whole(all.hash) {}
+  Contents(std::uint64_t size, Blob first, std::string hash)
+      : bytes(size), start(std::move(first)), whole(std::move(hash)) {}
+  bool operator==(const Contents& other) const { return whole == other.whole; }
+};
+
+struct Staged {
+  fs::path file;
+  Contents contents;
+};
+
 // How files wait for their names.
 struct Staging {
   fs::path drafts;                              // or else each lies beside its file
   std::function<void()> require_leave = [] {};  // throws if the user's folder may no longer be changed
   std::optional<fs::perms> mode{};              // or else that of any new file
-  // Hears of each name before a file has it, and perhaps again.
-  std::function<void(std::span<const fs::path>)> announce = [](auto) {};
-  std::string mark{};  // an extended attribute for each file
-  bool takes_marks = false;
+  // Hears of each file before it has its name.
+  std::function<void(std::span<const Staged>)> announce = [](auto) {};
 
-  // Marks and syncs it.
-  void seal(const fs::path& draft) const;
   // The last step before a rename.
   void release(const fs::path& draft) const;
 };
@@ -96,6 +110,7 @@ class ResultReader {
   void close_file();
   void next_file();
   void fill_from_segments(const Filler& filler) const;
+  [[nodiscard]] std::vector<Staged> stage();
 
   std::optional<fs::path> folder_;
   Staging staging_;

@@ -26,7 +26,7 @@ class Scatterer {
   void write(std::size_t file, std::uint64_t position, std::string_view bytes) {
     if (file != file_) close();
     file_ = file;
-    if (opened_.get() < 0) opened_ = Descriptor(files_[file], O_WRONLY);
+    if (opened_.get() < 0) opened_ = Descriptor(files_[file], O_WRONLY | only_a_draft);
     if (::lseek(opened_.get(), static_cast<off_t>(position), SEEK_SET) < 0) fail();
     write_all(opened_.get(), bytes, files_[file]);
   }

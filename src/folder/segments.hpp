@@ -6,6 +6,9 @@
 
 namespace troth::keeper {
 
+// For opening a draft again. In its place another account may have put a link or a pipe.
+inline constexpr int only_a_draft = O_NOFOLLOW | O_NONBLOCK;
+
 // Where an extent belongs.
 struct Landing {
   launch::Extent extent;

@@ -66,13 +66,17 @@ bool holds_anothers(const fs::path& folder) {
   return false;
 }
 
-// A folder in which colleagues work is a project's too, so they may still add to it.
-void keep_from_group(const fs::path& folder) {
+// A keeper obeys the files in its folder, so others may not even add to it. A folder that is sticky, or in
+// which colleagues work, is meant to be shared, and its mode is left alone.
+void keep_from_others(const fs::path& folder) {
   const struct stat state = state_of(folder, ::stat);
-  if (state.st_uid != ::geteuid() || (state.st_mode & (S_IWGRP | S_ISVTX)) != S_IWGRP) return;
-  // Some file systems have no modes.
-  (void)::chmod(folder.c_str(),
-                holds_anothers(folder) ? state.st_mode | S_ISVTX : state.st_mode & ~mode_t{S_IWGRP});
+  if ((state.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
+  if (state.st_uid != ::geteuid() || (state.st_mode & S_ISVTX) != 0 || holds_anothers(folder)) {
+    throw std::runtime_error(fmt::format(
+        "other accounts can add files to {}; name a new folder in it, such as {}, or run chmod go-w on it",
+        folder.string(), (folder / "troth").string()));
+  }
+  (void)::chmod(folder.c_str(), state.st_mode & ~mode_t{S_IWGRP});  // some file systems have no modes
 }
 
 }  // namespace
@@ -88,7 +92,7 @@ void require_guarded(const fs::path& folder) {
   require_own(folder);
   require_guarded_way(fs::absolute(folder));
   require_guarded_way(fs::canonical(folder));
-  keep_from_group(folder);
+  keep_from_others(folder);
 }
 
 }  // namespace troth::security

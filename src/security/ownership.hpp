@@ -11,7 +11,7 @@ void require_own(const std::filesystem::path& path);
 
 // The same, and also if every account could replace a folder on the way to it, or another has one of
 // those in a place like /tmp.
-// It takes from the folder's group the right to write, or only to replace if others have files there.
+// It takes from the folder's group the right to write, or throws if the folder is not this user's alone.
 void require_guarded(const std::filesystem::path& folder);
 
 }  // namespace troth::security

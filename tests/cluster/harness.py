@@ -49,7 +49,7 @@ def files_with(text: str, folder: pathlib.Path) -> list[pathlib.Path]:
 
 
 def entries(out: pathlib.Path) -> list[pathlib.Path]:
-    """All that is in a job's `--out`, but for the list of names that it keeps on some file systems."""
+    """All that is in a job's `--out`, but for the list of names that it keeps there."""
     return [entry for entry in out.glob("*") if not (entry.match(".troth-*.names") and entry.is_file())]
 
 

@@ -146,8 +146,8 @@ int run_doctor(const ClusterOptions& options) {
     fmt::print("{}\n", host.empty() ? "This host" : host);
     for (const Finding& finding : findings) {
       fmt::print("  {:8} {:14} {}\n", grade_names.at(static_cast<std::size_t>(finding.grade)),
-                 finding.subject, finding.fact);
-      if (!finding.remedy.empty()) fmt::print("{:26}{}\n", "", finding.remedy);
+                 finding.subject, as_text(finding.fact));
+      if (!finding.remedy.empty()) fmt::print("{:26}{}\n", "", as_text(finding.remedy));
       sound = sound && finding.grade != Grade::problem;
     }
   }

@@ -8,11 +8,13 @@
 #include "cli/delivered_files.hpp"
 #include "cli/emitted_files.hpp"
 #include "cli/launch/next_start.hpp"
+#include "cli/out_check.hpp"
 #include "cli/output.hpp"
 #include "cli/receipts.hpp"
 #include "cli/stored_files.hpp"
 #include "cli/trace/trace.hpp"
 #include "cli/trace/why.hpp"
+#include "control/guarded_folder.hpp"
 #include "control/unfinished_files.hpp"
 #include "folder/emitted_file.hpp"
 #include "folder/set_aside.hpp"
@@ -113,7 +115,9 @@ void run_wait(const JobCommandOptions& options) {
   Client client = options.where.connect();
   const auto patience = options.timeout > 0 ? std::optional(to_duration(options.timeout)) : std::nullopt;
   client.allow_to_start(std::min(patience.value_or(keeper_start_time), keeper_start_time));
-  throw Exit{print_outcome(await_job(client, options.job, patience), options.json)};
+  Json job = await_job(client, options.job, patience);
+  check_out_folder(client, job);
+  throw Exit{print_outcome(job, options.json)};
 }
 
 // From the cluster, or if that has stopped or gone, from the folders that its keepers left.
@@ -142,6 +146,7 @@ keeper::Unpacked obtain_result(const JobCommandOptions& options, const fs::path&
 }
 
 void run_result(const JobCommandOptions& options) {
+  if (!options.out.empty()) keeper::refuse_foreign_links(options.out);
   const keeper::Unpacked result = obtain_result(options, options.out.empty() ? "." : options.out);
   print_text(result.text);
   announce_files(result);

@@ -8,6 +8,7 @@
 #include "cli/launch/next_start.hpp"
 #include "cli/paths.hpp"
 #include "cli/submission.hpp"
+#include "control/guarded_folder.hpp"
 
 namespace troth::cli {
 
@@ -21,6 +22,7 @@ constexpr std::size_t longest_line = std::size_t{1} << 20;
 }  // namespace
 
 void require_writable(const fs::path& folder) {
+  keeper::refuse_foreign_links(folder);
   try {
     make_durable_folder(folder);
     keeper::Draft(folder).append("probe");
@@ -122,10 +124,17 @@ void OutputFollower::copy_news(const fs::path& file, const std::string& machine,
   if (whole == 0) return;
   const std::string lines = mark_lines(writer_of(machine, file.stem()), log.unfinished.substr(0, whole));
   log.unfinished.erase(0, whole);
-  std::error_code ignored;
-  fs::create_directory(job_folder_ / "output", ignored);
-  std::ofstream(job_folder_ / "output" / (machine + ".log"), std::ios::app) << lines;
-  remark("{}", lines);
+  write_remark(lines);  // as the program has printed them
+  try {
+    const keeper::GuardedFolder job(job_folder_);
+    fs::create_directory(job.path() / "output");
+    if (const std::optional<keeper::GuardedFolder> output = job.own_folder("output")) {
+      const fs::path copy = output->path() / (machine + ".log");
+      write_all(keeper::Descriptor(copy, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_NONBLOCK).get(),
+                lines, copy);
+    }
+  } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): a log must not stop the job
+  }
 }
 
 }  // namespace troth::cli

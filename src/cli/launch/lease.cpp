@@ -197,7 +197,8 @@ void Lease::start_sweeper() {
 }
 
 void Lease::bid_farewell() const {
-  if (!farewell_.empty()) ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
+  if (!farewell_.empty())
+    ::close(::open(farewell_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
 }
 
 Json await_delivery(Client& client, EmittedFiles& emitted, const std::function<void()>& check,

@@ -61,13 +61,16 @@ void discard_standard_input() {
 std::string name_meeting(const SlurmStep& step, const fs::path& disk) {
   const fs::path home = disk.empty() ? fs::temp_directory_path() : disk;
   make_durable_folder(home);
-  for (unsigned call = 1;; ++call) {
-    std::string name = "troth-slurm-" + step.id + (call == 1 ? "" : fmt::format("-{}", call));
-    // A site's ids of jobs may start again, but hardly with the same port of srun's.
-    if (fs::create_directory(
-            home / fmt::format(".{}.{}.{}", name, slurm_variable("SLURM_SRUN_COMM_PORT"), step.task)))
-      return name;
-  }
+  // A site's ids of jobs may start again, but hardly with the same port of srun's.
+  const std::string start =
+      fmt::format(".troth-slurm-{}.{}.{}-", step.id, slurm_variable("SLURM_SRUN_COMM_PORT"), step.task);
+  // Any account can make folders of such names.
+  const keeper::GuardedFolder folder(home);
+  const auto earlier = std::ranges::count_if(folder.entries(), [&](const std::string& entry) {
+    return entry.starts_with(start) && folder.own_folder(entry);
+  });
+  fs::create_directory(home / (start + security::random_hex(8)));
+  return "troth-slurm-" + step.id + (earlier == 0 ? "" : fmt::format("-{}", earlier + 1));
 }
 
 // What the first task has decided.

@@ -11,6 +11,7 @@ using keeper::now;
 namespace {
 
 constexpr Duration parting_limit = 5s;
+constexpr int most_rounds = 5;
 constexpr Duration absence_limit = 30s;
 constexpr Duration poll_interval = 50ms;
 // One server answers every task's looks. So in a long wait they make about 500 a second, however many they
@@ -29,46 +30,70 @@ void sleep_unless_interrupted(Duration time) {
   }
 }
 
+keeper::GuardedFolder enter(const fs::path& folder) {
+  make_durable_folder(folder.parent_path());
+  const keeper::GuardedFolder parent(folder.parent_path());
+  const std::string name = folder.filename();
+  if (::mkdir((parent.path() / name).c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    keeper::throw_errno(fmt::format("cannot make {}; name a shared folder with --dir", folder.string()));
+  keeper::GuardedFolder held = parent.private_folder(name);
+  const fs::path mark = held.path() / ("." + name);
+  if ((fs::status(held.path()).permissions() & (fs::perms::group_all | fs::perms::others_all)) !=
+      fs::perms::none)
+    throw std::runtime_error(folder.string() + " is not private to this user");
+  if (const Names entries = held.entries(); !entries.empty() && std::ranges::count(entries, "." + name) == 0)
+    throw std::runtime_error(folder.string() + " has other files than those of this step; move it away");
+  if (::mkdir(mark.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    keeper::throw_errno("cannot write to " + folder.string());
+  return held;
+}
+
 }  // namespace
 
 Meeting::Meeting(fs::path folder, std::uint32_t task, std::uint32_t tasks)
     : folder_(std::move(folder)),
       own_(note_of(task)),
       longest_pause_(longest_pause(task, tasks)),
-      parting_limit_(parting_limit + longest_pause(tasks, tasks)) {
-  make_durable_folder(folder_.parent_path());
-  struct stat state {};
-  if ((::mkdir(folder_.c_str(), S_IRWXU) != 0 && errno != EEXIST) || ::lstat(folder_.c_str(), &state) != 0)
-    keeper::throw_errno(fmt::format("cannot make {}; name a shared folder with --dir", folder_.string()));
-  if (!S_ISDIR(state.st_mode) || state.st_uid != ::geteuid() || (state.st_mode & (S_IRWXG | S_IRWXO)) != 0)
-    throw std::runtime_error(folder_.string() + " is not private to this user");
-}
+      parting_limit_(parting_limit + longest_pause(tasks, tasks)),
+      held_(enter(folder_)) {}
 
 Meeting::~Meeting() {
-  keeper::discard(folder_ / own_);
+  if (!held_.is_in_place()) return;
+  keeper::discard(held_.path() / own_);
   for (const Instant deadline = now() + parting_limit_; ended_here_ && anyone_left() && now() < deadline;)
     std::this_thread::sleep_for(poll_interval);
-  if (ended_here_ || !anyone_left()) keeper::discard(folder_);
+  if (!ended_here_ && anyone_left()) return;
+  // Another task may still be posting.
+  for (int round = 0; round < most_rounds; ++round) {
+    for (const fs::path& entry : keeper::list_folder(held_.path())) keeper::discard(entry);
+    if (::rmdir(folder_.c_str()) == 0 || errno != ENOTEMPTY) return;
+  }
 }
 
 void Meeting::arrive(const Json& details) {
   post(own_, details);
-  handle_ = keeper::Descriptor(folder_, O_RDONLY | O_DIRECTORY);
+  has_arrived_ = true;
 }
 
 void Meeting::post(const std::string& name, const Json& note) const {
-  keeper::replace_file(folder_ / name, note.dump());
+  if (!held_.is_in_place())
+    throw std::system_error(ENOENT, std::generic_category(), "cannot write to " + folder_.string());
+  try {
+    keeper::replace_file(held_.path() / name, note.dump());
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write to " + folder_.string());
+  }
 }
 
 bool Meeting::has(const std::string& name) const {
   // Listing the folder first makes NFS forget that the note was missing.
   std::error_code ignored;
-  (void)fs::directory_iterator(folder_, ignored);
-  return fs::exists(folder_ / name, ignored);
+  (void)fs::directory_iterator(held_.path(), ignored);
+  return held_.is_in_place() && fs::exists(held_.path() / name, ignored);
 }
 
 std::optional<Json> Meeting::read(const std::string& name) const {
-  const std::optional<std::string> text = has(name) ? keeper::read_text(folder_ / name) : std::nullopt;
+  const std::optional<std::string> text = has(name) ? keeper::read_text(held_.path() / name) : std::nullopt;
   return text ? std::optional(Json::parse(*text)) : std::nullopt;
 }
 
@@ -96,7 +121,8 @@ void Meeting::leave_if_finished() const {
 bool Meeting::claim_report() const {
   leave_if_finished();
   std::error_code problem;  // a full disk is no other task's claim
-  return fs::create_directory(folder_ / "reporting", problem) || (problem && !keeper::means_absence(problem));
+  return fs::create_directory(held_.path() / "reporting", problem) ||
+         (problem && !keeper::means_absence(problem));
 }
 
 void Meeting::finish(const Json& outcome) {
@@ -108,17 +134,18 @@ bool Meeting::is_finished() const {
   // Counting tries keeps a pause of this process from using up the time.
   for (auto tries = absence_limit / longest_pause_; !is_given_up_;) {
     if (read("finished")) return true;
-    if (std::error_code unknown; handle_.get() < 0 || fs::exists(folder_ / own_, unknown) || unknown)
+    if (std::error_code unknown;
+        !has_arrived_ || (held_.is_in_place() && fs::exists(held_.path() / own_, unknown)) || unknown)
       return false;
     // The task that ends the run removes every note.
-    if (::faccessat(handle_.get(), own_.c_str(), F_OK, 0) != 0 || --tries <= 0) is_given_up_ = true;
+    if (::access((held_.path() / own_).c_str(), F_OK) != 0 || --tries <= 0) is_given_up_ = true;
     if (!is_given_up_) sleep_unless_interrupted(longest_pause_);
   }
   return true;
 }
 
 bool Meeting::anyone_left() const {
-  return std::ranges::any_of(keeper::list_folder(folder_), [](const fs::path& note) {
+  return std::ranges::any_of(keeper::list_folder(held_.path()), [](const fs::path& note) {
     return note.filename().string().starts_with("task-") && !note.has_extension();
   });
 }

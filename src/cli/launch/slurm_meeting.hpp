@@ -1,10 +1,14 @@
 // The folder in which the tasks of a step meet. It holds notes, and it is also a cluster's
 // folder for `troth status`.
+//
+// Others may be able to rename what lies beside it. So notes are reached through its descriptor, and only a
+// folder that has the meeting's mark is ever emptied.
 #pragma once
 
 #include <atomic>
 
 #include "cli/client.hpp"
+#include "control/guarded_folder.hpp"
 
 namespace troth::cli {
 
@@ -50,7 +54,8 @@ class Meeting {
   std::string own_;
   Duration longest_pause_;  // of this task
   Duration parting_limit_;
-  keeper::Descriptor handle_;  // of the folder, wherever it goes; open once this task has arrived
+  keeper::GuardedFolder held_;  // wherever it goes
+  bool has_arrived_ = false;
   bool ended_here_ = false;
   mutable std::atomic<bool> is_given_up_ = false;
 };

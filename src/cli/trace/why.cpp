@@ -267,18 +267,18 @@ Json report_on(Client& client, const std::string& id, Duration patience) {
 
 void say_last_failure(const Json& job) {
   const std::string failure = job.value("last_failure", "");
-  if (!failure.empty()) print_text("the last attempt ended because " + failure);
+  if (!failure.empty()) print_text("the last attempt ended because " + as_text(failure));
 }
 
 }  // namespace
 
 void explain_job(Client& client, const std::string& id) {
   const Json job = report_on(client, id, 3s);
-  if (job.contains("again")) return print_text(job["again"].get<std::string>());
+  if (job.contains("again")) return print_text(as_text(job["again"].get<std::string>()));
   print_text(describe_progress(job));
-  if (!job.value("error", "").empty()) print_text(job["error"].get<std::string>());
+  if (!job.value("error", "").empty()) print_text(as_text(job["error"].get<std::string>()));
   say_last_failure(job);
-  for (const std::string& line : keeper::describe_diagnosis(job)) print_text(line);
+  for (const std::string& line : keeper::describe_diagnosis(job)) say("{}", line);
   if (keeper::has_ended(job.at("state"))) return;
 
   const Names so_far = inquire(client, job.at("id"), "") ? diagnose_running(client, job) : Names();
@@ -292,9 +292,9 @@ void explain_job(Client& client, const std::string& id) {
     const auto differs = [&](const char* key) { return later.value(key, Json()) != job.value(key, Json()); };
     if (differs("last_failure") || differs("attempts")) say_last_failure(later);
   } catch (const NoAnswer& error) {
-    print_text(error.what());
+    say("{}", error.what());
   } catch (const keeper::Refusal& error) {
-    print_text(error.what());  // the job has been deleted
+    say("{}", error.what());  // the job has been deleted
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "folder/emitted_file.hpp"
 #include "folder/letter.hpp"
+#include "keeper/machine/out_drafts.hpp"
 #include "keeper/machine/written_names.hpp"
 #include "launch/mail.hpp"
 
@@ -38,7 +39,8 @@ void ask_a_holder(Machine& machine, const Names& addresses, const std::function<
   }
 }
 
-void fill_from_holders(Machine& machine, const Json& request, const std::vector<Filling>& fillings) {
+void fill_from_holders(Machine& machine, const Json& request, const std::string& drafts,
+                       const std::vector<Filling>& fillings) {
   const auto for_each = [&](std::size_t threads,
                             const std::function<void(Connection&, const Filling&)>& ask) {
     for_each_filling(fillings, threads, [&](const Filling& filling) {
@@ -56,9 +58,14 @@ void fill_from_holders(Machine& machine, const Json& request, const std::vector<
   }
   for (const bool checks : {false, true}) {
     for_each(segments_filled_at_once, [&](Connection& holder, const Filling& filling) {
+      Names files(filling.files.size());
+      std::ranges::transform(filling.files, files.begin(), &fs::path::filename);
       holder.call("fill_out",
                   {{"segment", filling.segment},
-                   {"files", Names(filling.files.begin(), filling.files.end())},
+                   {"folder", request.at("folder")},
+                   {"account", request.at("account")},
+                   {"drafts", drafts},
+                   {"files", files},
                    {"checks", checks}},
                   table_of(std::span(filling.landings)));
     });
@@ -159,10 +166,6 @@ class OutOrder {
 void write_emitted_files(OutOrder& order, const fs::path& folder, const Staging& staging, Unpacked& result) {
   std::map<std::string, std::string> listed;
   for (std::vector<Letter> files; !(files = order.emitted_files({{"after", listed.size()}})).empty();) {
-    std::vector<fs::path> targets(files.size());
-    std::ranges::transform(files, targets.begin(),
-                           [&](const Letter& file) { return folder / plain_name(file.name); });
-    staging.announce(targets);
     for (const Letter& file : files) {
       listed[file.name] = file.blob.hash;
       try {
@@ -203,73 +206,108 @@ Names first_few(Names texts, fmt::format_string<std::size_t> rest) {
   return texts;
 }
 
-std::string list_clashes(const Strangers& strangers, const Names& spared) {
+std::string list_clashes(const GuardedFolder& out, const std::set<std::string>& strangers,
+                         const Names& spared) {
   Names errors = first_few(spared, "{} more files have spare names");
-  const auto add = [&](std::string_view text, const Names& files) {
-    if (files.empty()) return;
-    errors.push_back(fmt::format("{}: {}", text, fmt::join(first_few(files, "and {} more"), ", ")));
-  };
-  add("files of an earlier result of the job lie beside this one's", strangers.known);
-  add("the result's files are written, but the machine cannot read the extended attributes that would tell "
-      "whether an earlier result of the job wrote these",
-      strangers.possible);
-  return fmt::to_string(fmt::join(errors, "\ntroth: "));
+  Names files;
+  for (const std::string& name : strangers) files.push_back(out.name() / name);
+  if (!files.empty()) {
+    errors.push_back(fmt::format("files of another result of the job lie beside this one's: {}",
+                                 fmt::join(first_few(files, "and {} more"), ", ")));
+  }
+  return out.reveal(fmt::to_string(fmt::join(errors, "\ntroth: ")));
+}
+
+GuardedFolder open_out(const Json& request) {
+  const Json& account = request.at("account");
+  return GuardedFolder(request.at("folder").get<std::string>(),
+                       account.is_null() ? std::nullopt : std::optional(account.get<uid_t>()));
+}
+
+// Any link may be followed, since only that life's own drafts are removed.
+bool sweep(const Json& request) {
+  try {
+    remove_all_drafts(GuardedFolder(fs::canonical(request.at("folder").get<std::string>())),
+                      request.at("life"));
+    return true;
+  } catch (const std::system_error& error) {
+    return means_absence(error.code());
+  } catch (const ForeignLink&) {
+    return false;
+  }
+}
+
+std::string look(const Json& request) {
+  if (!fs::is_directory(request.at("folder").get<std::string>())) return "";
+  const GuardedFolder out = open_out(request);
+  return list_clashes(
+      out, WrittenNames(out, request.at("life"), request.at("result").get<Blob>().hash).strangers(), {});
+}
+
+// Returns what is wrong with the folder, though the files are written.
+std::string write_files(Machine& machine, const Json& request, const GuardedFolder& out,
+                        const GuardedFolder& drafts, OutOrder& order) {
+  const std::string life = request.at("life");
+  order.require_lease();
+  remove_all_drafts(out, life, drafts.name().filename());
+  WrittenNames written(out, life, request.at("result").get<Blob>().hash);
+  Staging staging{drafts.path(), [&order] { order.begin_naming(); }};
+  if (!request.at("mode").is_null()) staging.mode = request["mode"].get<fs::perms>();
+  staging.announce = std::bind_front(&WrittenNames::announce, &written, std::cref(staging));
+  ResultReader reader(out.path(), staging);
+  read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
+  Unpacked result = reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request),
+                                                   drafts.name().filename().string()));
+  write_emitted_files(order, out.path(), staging, result);
+  if (!out.is_in_place()) throw std::system_error(ENOENT, std::generic_category(), "it has been moved");
+  std::set<std::string> strangers = written.strangers();
+  // Only a job that an earlier release has submitted names no account.
+  strangers.merge(written.of_earlier_releases(request.at("account").is_null()));
+  return list_clashes(out, strangers, result.spared);
 }
 
 }  // namespace
 
 Json write_out(Machine& machine, const Json& request) {
-  const fs::path folder = request.at("folder").get<std::string>();
-  const fs::path tries = folder / plain_name(".troth-" + request.at("life").get<std::string>());
   if (request.contains("only_asks")) return {{"swept", !Naming::any_of(request.at("life"))}};
-  if (!request.contains("token")) {
-    discard(tries);
-    std::error_code unknown;
-    return {{"swept", !fs::exists(tries, unknown) && !unknown}};
-  }
+  if (request.contains("only_looks")) return {{"error", look(request)}};
+  if (!request.contains("token")) return {{"swept", sweep(request)}};
   OutOrder order(machine.caller, request);
-  Staging staging{tries / plain_name(request["token"]), [&order] { order.begin_naming(); }};
-  if (!request.at("mode").is_null()) staging.mode = request["mode"].get<fs::perms>();
+  std::optional<GuardedFolder> out;
+  std::optional<GuardedFolder> drafts;
   const std::shared_ptr<void> ending(nullptr, [&](void*) {
-    discard(staging.drafts);
-    ::rmdir(tries.c_str());
+    if (drafts) run_logged([&] { remove_drafts(*out, drafts->name().filename()); });
   });
   try {
     // So that a late request makes no folder. That lease is not used.
     OutOrder(machine.caller, request).require_lease();
-    fs::create_directory(tries);
-    fs::create_directory(staging.drafts);
-    order.require_lease();
-    for (const fs::path& other : read_folder(tries)) {
-      if (other != staging.drafts) fs::remove_all(other);
-    }
-    WrittenNames written(folder, request["life"], request.at("lists"), staging);
-    ResultReader reader(folder, staging);
-    read_sound_copy(machine.blobs, request.at("result"), std::bind_front(&ResultReader::append, &reader));
-    Unpacked result =
-        reader.publish(std::bind_front(fill_from_holders, std::ref(machine), std::cref(request)));
-    write_emitted_files(order, folder, staging, result);
-    return {{"written", true}, {"error", list_clashes(written.strangers(), result.spared)}};
+    out = open_out(request);
+    drafts = make_drafts(*out, request.at("life"), request.at("token"));
+    return {{"written", true}, {"error", write_files(machine, request, *out, *drafts, order)}};
   } catch (const std::exception& error) {
-    const std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
-                                         folder.string(), error.what());
+    std::string text = fmt::format("{} could not write the result's files to {}: {}", machine.self.name,
+                                   request.at("folder").get<std::string>(), error.what());
+    if (drafts) text = drafts->reveal(text);
+    if (out) text = out->reveal(text);
     log_line(text);
     return {{"written", false}, {"error", text}, {"patience_seconds", seconds_to_bear(error)}};
   }
 }
 
 void fill_out(Machine& machine, Connection& asker, const Json& request) {
-  const Names names = request.at("files");
-  const std::vector<fs::path> files(names.begin(), names.end());
-  const Filling filling{request.at("segment"), files, rows_of<Landing>(asker.receive_attachment(request))};
+  std::vector<Landing> landings = rows_of<Landing>(asker.receive_attachment(request));
   asker.send(asker.keep_alive([&] {
+    const GuardedFolder drafts = open_out(request).private_folder(request.at("drafts"));
+    std::vector<fs::path> files;
+    for (const Json& name : request.at("files")) files.push_back(drafts.path() / plain_name(name));
+    const Filling filling{request.at("segment"), files, std::move(landings)};
     std::map<std::uint64_t, std::vector<launch::Extent>> by_file;
     for (const auto& [extent, file, position] : filling.landings)
       by_file[file].emplace_back(extent).offset = position;
     const bool checks = request.at("checks");
     if (!checks) read_sound_copy(machine.blobs, filling.segment, filling.sink());
     for (const auto& [file, extents] : by_file)
-      checks ? read_back(files.at(file), extents) : OpenFile(files.at(file), O_WRONLY).sync();
+      checks ? read_back(files.at(file), extents) : OpenFile(files.at(file), O_WRONLY | only_a_draft).sync();
     return Json::object();
   }));
 }

@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "base/clock.hpp"
+#include "base/terminal_text.hpp"
 #include "base/whole_file.hpp"
 #include "runtime/domain/names.hpp"
 #include "runtime/domain/overlay.hpp"
@@ -44,7 +45,7 @@ launch::TraceSink open_trace(const launch::Launch& launch, const Topology& topol
 }
 
 void complain(std::string_view text) noexcept {
-  (void)std::fprintf(stderr, "troth: %.*s\n", static_cast<int>(text.size()), text.data());
+  (void)std::fprintf(stderr, "troth: %s\n", as_text(text).c_str());
 }
 
 void note_untied_streams() {

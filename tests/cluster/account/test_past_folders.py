@@ -1,6 +1,7 @@
 """What a job did before its catalog went back lies in its `--out` too."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -26,16 +27,16 @@ class FolderCase(PastCase):
         else:
             (self.scratch / "plain").unlink(missing_ok=True)
 
-    def assert_names(self, message: bytes, earlier: list[str], doubtful: list[str]) -> None:
+    def assert_names(self, message: bytes, earlier: list[str]) -> None:
         status, errors = self.end_with(message)
         self.assertEqual(status, 1, "it has files of two pasts")
-        for words, names in (("beside this one's: ", earlier), ("wrote these: ", doubtful)):
-            listed = errors.partition(words)[2].partition("\n")[0]
-            self.assertEqual(listed, ", ".join(str(self.shared / name) for name in names), errors)
+        listed = errors.partition("beside this one's: ")[2].partition("\n")[0]
+        self.assertEqual(listed, ", ".join(str(self.shared / name) for name in earlier), errors)
 
 
 class FolderTest(FolderCase):
-    def lose_past(self, mode: str, *messages: bytes, machines: int = 1, options: tuple[object, ...] = ()) -> None:
+    def lose_past(self, mode: str, *messages: bytes, machines: int = 1, options: tuple[object, ...] = (),
+                  keeps_later: bool = False) -> None:
         """Leaves the job held, as it was before it had those messages and was done."""
         self.up(machines)
         self.shared = self.scratch / "shared"
@@ -46,6 +47,10 @@ class FolderTest(FolderCase):
         self.back_up(*(f"m{index}" for index in range(machines)))
         self.troth("up")
         self.assertEqual(self.end_with(*messages)[0], 0)
+        if keeps_later:
+            self.troth("down")
+            shutil.copytree(self.dir / "machines", self.scratch / "later")
+            self.troth("up")
         self.copy_backup_over()
 
     def await_result(self) -> str:
@@ -104,39 +109,47 @@ class FolderTest(FolderCase):
         eventually("it has gone", lambda: not self.copies_of(name))
         self.assert_monday_is_named()
 
-    def lose_past_without_attributes(self) -> None:
-        self.hide_attributes(True)
+    def test_three_pasts(self) -> None:
         self.lose_past("name", b"monday")
-
-    def test_a_marked_file_is_named_by_a_machine_that_sees_no_marks(self) -> None:
-        self.hide_attributes(False)
-        self.lose_past("name", b"monday")
-        self.hide_attributes(True)
-        self.assert_names(b"friday", [], ["monday", "notes"])
-
-    def test_three_pasts_whose_writers_differ(self) -> None:
-        self.hide_attributes(False)
-        self.lose_past("name", b"monday")
-        self.hide_attributes(True)
-        self.assert_names(b"tuesday", [], ["monday", "notes"])
-        self.hide_attributes(False)
+        self.assert_names(b"tuesday", ["monday"])
         self.copy_backup_over()
-        self.assert_names(b"friday", ["monday", "tuesday"], [])
+        self.assert_names(b"friday", ["monday", "tuesday"])
 
-    def test_every_machine_lists_if_submit_saw_no_attributes(self) -> None:
-        self.lose_past_without_attributes()
+    def test_the_file_system_needs_no_attributes(self) -> None:
         self.hide_attributes(False)
-        self.assert_names(b"tuesday", ["monday"], [])
+        self.lose_past("name", b"monday")
         self.hide_attributes(True)
-        self.copy_backup_over()
-        self.assert_names(b"friday", ["monday", "tuesday"], [])
-
-    def test_a_file_is_named_where_none_can_be_marked(self) -> None:
-        self.lose_past_without_attributes()
         self.assert_monday_is_named()
 
+    def test_a_users_file_may_have_a_listed_name(self) -> None:
+        self.lose_past("name", b"monday")
+        (self.shared / "monday").unlink()
+        (self.shared / "monday").write_bytes(b"Monday")
+        self.assertEqual(self.end_with(b"friday")[0], 0, "the user's file has failed it")
+
+    def test_a_users_file_fails_no_job_whose_writer_sees_no_marks(self) -> None:
+        self.hide_attributes(False)
+        self.up(3)
+        self.shared = self.scratch / "shared"
+        self.shared.mkdir()
+        (self.shared / "notes").write_bytes(b"the user's")
+        self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "name")
+        self.troth("hold", "a")
+        self.hide_attributes(True)
+        self.assertEqual(self.end_with(b"friday")[0], 0, "the user's file has failed it")
+
+    def test_wait_names_what_another_run_has_replaced_in_a_done_jobs_folder(self) -> None:
+        self.lose_past("echo", b"monday", b"tuesday", b"", keeps_later=True)
+        self.assertEqual(self.end_with(b"friday", b"tuesday", b"")[0], 0)
+        self.troth("down")
+        shutil.copytree(self.scratch / "later", self.dir / "machines", dirs_exist_ok=True)
+        self.troth("up")
+        self.assert_refused(f"beside this one's: {self.shared}/out-0\n", "wait", "--dir", self.dir, "a")
+        (self.shared / "out-0").write_bytes(b"monday")
+        self.troth("wait", "a")
+
     def test_a_damaged_list_is_named(self) -> None:
-        self.lose_past_without_attributes()
+        self.lose_past("name", b"monday")
         (names,) = self.shared.glob(".troth-*.names")
         names.write_bytes(names.read_bytes().replace(b"monday", b"sunday"))
         status, errors = self.end_with(b"friday")
@@ -172,7 +185,7 @@ class FolderTest(FolderCase):
 
     def forbid_reading(self) -> None:
         self.troth("down")
-        for file in self.shared.iterdir():
+        for file in entries(self.shared):
             file.chmod(0)
         unprivileged = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (os.geteuid() == 0)
         subprocess.run([*unprivileged, BIN / "troth", "up", "--dir", self.dir], env=self.environment, check=True)
@@ -180,17 +193,9 @@ class FolderTest(FolderCase):
     def test_a_file_that_may_not_be_read_is_named(self) -> None:
         self.lose_past("name", b"monday")
         self.forbid_reading()
-        self.assert_names(b"friday", ["monday"], [])
+        self.assert_names(b"friday", ["monday"])
 
-    def test_so_is_every_such_file_where_that_hides_its_marks(self) -> None:
-        self.hide_attributes(False)
-        self.lose_past("name", b"monday")
-        self.forbid_reading()
-        (self.shared / "readable").touch()
-        (self.scratch / "nfs").touch()
-        self.assert_names(b"friday", [], ["monday", "notes"])
-
-    def go_back_unnoticed(self) -> None:
+    def start_beside_list(self, name: str, text: bytes) -> None:
         """As after images of every machine's memory are restored: only the folder knows of the other past."""
         self.up(1)
         self.shared = self.scratch / "shared"
@@ -198,15 +203,9 @@ class FolderTest(FolderCase):
         (self.shared / "notes").write_bytes(b"the user's")
         self.troth("submit", "--id", "a", "--out", self.shared, "--", PEN_PAL, "name")
         (self.shared / "monday").write_bytes(b"monday")
-        os.setxattr(self.shared / "monday", "user.troth." + self.job("a")["life"], b"")
+        (self.shared / name.format(self.job("a")["life"])).write_bytes(text)
 
-    def test_a_jobs_first_attempt_names_a_lost_pasts_file(self) -> None:
-        self.go_back_unnoticed()
-        self.assert_names(b"friday", ["monday"], [])
+    def test_a_jobs_first_attempt_names_a_file_that_an_earlier_release_has_listed(self) -> None:
+        self.start_beside_list(".troth-{}.names", b"monday\0" + b"202e8f4e8e431c5a340b7988bf2c1339")
+        self.assert_names(b"friday", ["monday"])
         self.assertEqual(self.job("a")["attempts"], 1)
-
-    def test_so_it_does_on_a_machine_that_sees_no_marks(self) -> None:
-        self.hide_attributes(False)
-        self.go_back_unnoticed()
-        self.hide_attributes(True)
-        self.assert_names(b"friday", [], ["monday", "notes"])

@@ -8,8 +8,7 @@ from site_etcd import SiteEtcd
 
 
 class SiteFolderTest(test_past_folders.FolderCase):
-    def test_a_machine_that_sees_no_marks_names_the_other_files(self) -> None:
-        self.hide_attributes(False)
+    def test_the_lost_pasts_file_is_named(self) -> None:
         site = SiteEtcd(self, 7100)
         self.up(1, *site.options)
         self.shared = self.scratch / "shared"
@@ -22,9 +21,8 @@ class SiteFolderTest(test_past_folders.FolderCase):
         self.assertEqual(self.end_with(b"monday")[0], 0)
         self.restore("m0")
         site.restart("image")
-        self.hide_attributes(True)
         self.troth("up")
-        self.assert_names(b"friday", [], ["monday"])
+        self.assert_names(b"friday", ["monday"])
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ target_link_libraries(dealer PRIVATE troth::troth)
 set_target_properties(envoy herald dealer held_folder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
-foreach(suite IN ITEMS late_requests deliveries audits pasts retries earlier_releases indexes)
+foreach(suite IN ITEMS late_requests deliveries neighbours audits pasts retries earlier_releases indexes)
   troth_cluster_test(fences_${suite} -m unittest -v test_${suite})
 endforeach()
 troth_cluster_test(fences_lost_mail test_lost_mail.py)

@@ -6,7 +6,7 @@ from envoys import EnvoyCase, contents
 from harness import BIN, entries, eventually
 
 
-class DeliveryTest(EnvoyCase):
+class HeldCase(EnvoyCase):
     def setUp(self) -> None:
         super().setUp()
         self.out, self.orders = self.scratch / "out", self.scratch / "orders"
@@ -24,6 +24,8 @@ class DeliveryTest(EnvoyCase):
         eventually("its writer is held up", (self.orders / "held").exists)
         return job
 
+
+class DeliveryTest(HeldCase):
     def failures(self) -> int:
         return sum(log.read_text().count("could not write") for log in self.dir.glob("machines/*/keeper.log"))
 

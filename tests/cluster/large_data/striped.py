@@ -6,7 +6,7 @@ import pathlib
 import subprocess
 from typing import Any
 
-from harness import BIN, ClusterTest
+from harness import BIN, ClusterTest, entries
 
 STRIPES = BIN.parent / "tests" / "stripes"
 PIECES = 42  # 71 MB, which is just enough for segments
@@ -41,7 +41,7 @@ class StripedCase(ClusterTest):
 
     def assert_files_right(self, folder: pathlib.Path, pieces: int = PIECES) -> None:
         names = sorted(os.listdir(self.direct(pieces)))
-        self.assertEqual(sorted(os.listdir(folder)), names)
+        self.assertEqual(sorted(entry.name for entry in entries(folder)), names)
         filecmp.clear_cache()
         self.assertEqual(filecmp.cmpfiles(folder, self.direct(pieces), names, shallow=False)[0], names)
 

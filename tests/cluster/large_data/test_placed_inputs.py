@@ -168,7 +168,7 @@ class SharedFolderTest(PlacedCase):
         self.assertIn("/by-client>", (self.scratch / "client").read_text())
         for writer in ("keeper", "client"):
             calls = (self.scratch / writer).read_text()
-            renames = list(re.finditer(rf'/([^/"]+)", .*by-{writer}/out/[a-z]+"', calls))
+            renames = list(re.finditer(rf'/([^/"]+)", .*(?:by-{writer}/out|/fd/\d+/\.)/[a-z]+"', calls))
             self.assertEqual(len(renames), len(os.listdir(self.direct(2))))
             for rename in renames:
                 self.assertTrue(f"/{rename[1]}>" in calls[:rename.start()], f"the {writer} did not sync it first")

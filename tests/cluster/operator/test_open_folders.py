@@ -52,8 +52,14 @@ class OpenFolderTest(ClusterTest):
         self.assertEqual(self.mode_after_a_start(), 0o2755, "now that it is not empty")
 
     @unittest.skipUnless(os.geteuid() == 0, "needs root, to give a file away")
-    def test_the_group_of_a_shared_folder_cannot_replace_what_is_in_it(self) -> None:
+    def test_a_folder_that_others_can_add_to_is_refused(self) -> None:
         self.dir.mkdir(parents=True)
         (self.dir / "notes").touch()
-        os.chown(self.dir / "notes", 65534, 65534)
-        self.assertEqual(self.mode_after_a_start(), 0o3775)
+        for owner, mode in ((65534, 0o2775), (0, 0o1775), (0, 0o1777)):
+            os.chown(self.dir / "notes", owner, 65534)
+            self.dir.chmod(mode)
+            for command in (("up",), ("keeper", "--machines", 1, "--listen", "127.0.0.1:0", "--detach")):
+                self.assert_refused(f"such as {self.dir}/troth,", *command, "--dir", self.dir)
+            self.assertEqual(self.dir.stat().st_mode & 0o7777, mode)
+        self.dir /= "troth"
+        self.up()

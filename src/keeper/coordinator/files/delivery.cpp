@@ -66,7 +66,7 @@ void Delivery::begin_try(KeptFiles& result, std::uint64_t files) {
                {"coordinator", leadership_.machine.self.address},
                {"result", record_.result},
                {"holders", Json::object()},
-               {"lists", record_.submission.origins.value("lists_out", false)},
+               {"account", record_.submission.origins.value("account", Json())},
                {"alone", is_alone_}};
   std::uint64_t bytes = record_.result.bytes;
   for (const KeptFile& segment : record_.segments) {
