@@ -1,10 +1,7 @@
 #include "folder/checkpoint_store.hpp"
 
-#include "base/limits.hpp"
-#include "control/loop.hpp"
 #include "control/restorable.hpp"
 #include "folder/checked_note.hpp"
-#include "launch/memory_room.hpp"
 
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -19,7 +16,8 @@ namespace {
 
 // The coordinator waits longer after each, and about 13 s in all.
 constexpr unsigned tries_to_read = 7;
-constexpr std::string_view begun_mark = ".begun";
+// A file that nodes cannot read, although the keeper can, is withheld this much longer each time.
+constexpr std::chrono::seconds withholding_step{15};
 
 std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
   std::set<std::string> names;
@@ -32,14 +30,6 @@ std::set<std::string> names_in(const std::vector<SavedPart>& parts) {
 SavedPart decode_index(const std::string& text) {
   if (const std::optional<Json> part = decode_checked(text)) return *part;
   throw std::invalid_argument("damaged");
-}
-
-FileSizes lacking_in(const Json& reply, const std::vector<SavedPart>& parts) {
-  FileSizes all;
-  for (const SavedPart& part : parts) all.insert(part.files.begin(), part.files.end());
-  FileSizes lacking;
-  for (const std::string& name : reply.at("lacking").get<Names>()) lacking[name] = all.at(name);
-  return lacking;
 }
 
 }  // namespace
@@ -124,11 +114,32 @@ std::vector<SavedPart> CheckpointStore::begin_attempt(const std::string& job, co
         job, restore.attempt == 0 ? std::vector<Checkpoint>() : std::vector{restore, young, pending},
         received_[job][pending_age]);
     listed_[job] = by_index(job, whole);
+    unlisted_.erase(job);
+    std::erase_if(whole, [&](const SavedPart& part) { return !why_withheld(job, part).empty(); });
     return whole;
-  } catch (const std::system_error&) {
+  } catch (const std::system_error& error) {
     if (++failed_reads_[job] <= tries_to_read) throw;
-    return {};  // the fault is not one that passes, so the job must do without this machine's parts
+    unlisted_[job] = error.what();
+    return {};
   }
+}
+
+std::string CheckpointStore::why_withheld(const std::string& job, const SavedPart& part) const {
+  for (const auto& [name, doubt] : doubts_.unreadable(job)) {
+    if (part.files.contains(name)) return doubt.why;
+  }
+  return "";
+}
+
+std::string CheckpointStore::why_withheld(const std::string& job, const Checkpoint& cut) {
+  const std::lock_guard lock(mutex_);
+  if (cut.attempt == 0) return "";
+  if (unlisted_.contains(job)) return unlisted_.at(job);
+  for (const auto& [index, part] : listed_[job]) {
+    if (part.base_epoch != 0 || !part.is_of(cut)) continue;
+    if (std::string why = why_withheld(job, part); !why.empty()) return why;
+  }
+  return "";
 }
 
 Names CheckpointStore::senders(const std::string& job) {
@@ -170,20 +181,45 @@ std::vector<SavedPart> CheckpointStore::keep_only(const std::string& job, const 
                                                   const Names& files) {
   std::vector<SavedPart> whole;
   std::set<fs::path> needed;
+  const auto has_failed = [&](const std::string& name) {
+    return doubts_.has_failed_sync(job, files_of(job) / name);
+  };
+  std::set<std::string> counted;
   for (const std::string& name : files) needed.insert(files_of(job) / name);
   for (SavedPart& part : cuts.empty() ? std::vector<SavedPart>() : load(job)) {
-    if (std::ranges::none_of(cuts, std::bind_front(&SavedPart::is_of, &part)) || !is_whole(job, part))
+    if (std::ranges::none_of(cuts, std::bind_front(&SavedPart::is_of, &part))) continue;
+    read_doubted(job, part);
+    if (!is_whole(job, part) ||
+        (part.base_epoch != 0 && std::ranges::any_of(part.files, has_failed, &FileSizes::value_type::first)))
       continue;
+    for (const auto& [name, bytes] : part.files) counted.insert(name);
     needed.insert(index_of(job, part));
     for (const auto& [name, bytes] : part.files) needed.insert(files_of(job) / name);
     whole.push_back(std::move(part));
   }
   for (const fs::path& folder : {root_ / job / "parts", files_of(job)}) {
     for (const fs::path& file : read_folder(folder)) {
-      if (!needed.contains(file) && !is_held(job, file.filename())) discard(file);
+      const std::string name = file.filename();
+      if (counted.contains(name) || ((needed.contains(file) || is_held(job, name)) && !has_failed(name)))
+        continue;
+      discard(file);
+      doubts_.forget(job, name);
     }
   }
+  doubts_.forget_failed_syncs(job);  // any such file that is left had been synced before
   return whole;
+}
+
+// A file that now reads, but wrongly, is deleted.
+void CheckpointStore::read_doubted(const std::string& job, const SavedPart& part) {
+  for (const auto& [name, doubt] : doubts_.unreadable(job)) {
+    if (!part.files.contains(name) || now() < doubt.until) continue;
+    try {
+      if (!reads_right(job, part, name)) discard(files_of(job) / name);
+    } catch (const std::system_error&) {
+      continue;  // it stays withheld
+    }
+  }
 }
 
 void CheckpointStore::require_current(const std::string& job, const std::string& token) const {
@@ -255,16 +291,16 @@ void CheckpointStore::begin_sync(const std::string& job, const std::string& name
                     SYNC_FILE_RANGE_WRITE);
 }
 
-void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts) const {
+void CheckpointStore::sync(const std::string& job, const std::vector<SavedPart>& parts) {
   sync_files(job, parts, {});
   sync_indexes(job, parts);
   sync_folders(job);
 }
 
 void CheckpointStore::sync_files(const std::string& job, const std::vector<SavedPart>& parts,
-                                 const FileSizes& synced) const {
+                                 const FileSizes& synced) {
   for (const std::string& name : names_in(parts)) {
-    if (!synced.contains(name)) OpenFile(files_of(job) / plain_name(name), O_RDONLY).sync();
+    if (!synced.contains(name)) doubts_.sync(job, files_of(job) / plain_name(name));
   }
   OpenFile(files_of(job), O_RDONLY | O_DIRECTORY).sync();
 }
@@ -302,7 +338,10 @@ void CheckpointStore::collect(const std::string& job, const Signal& signal) {
     std::erase_if(doomed, [&files = part.files](const std::string& name) { return files.contains(name); });
   std::erase_if(doomed, std::bind_front(&CheckpointStore::is_held, this, job));
   lock.unlock();
-  for (const std::string& name : doomed) discard(files_of(job) / name);
+  for (const std::string& name : doomed) {
+    discard(files_of(job) / name);
+    doubts_.forget(job, name);
+  }
 }
 
 void CheckpointStore::note_committed(const std::string& job, const Resumption& resumption) {
@@ -324,6 +363,13 @@ std::optional<Resumption> CheckpointStore::committed(const std::string& job) con
 }
 
 std::vector<SavedPart> CheckpointStore::parts_of(const std::string& job, const Checkpoint& checkpoint) const {
+  std::vector<SavedPart> parts = whole_parts_of(job, checkpoint);
+  std::erase_if(parts, [&](const SavedPart& part) { return !why_withheld(job, part).empty(); });
+  return parts;
+}
+
+std::vector<SavedPart> CheckpointStore::whole_parts_of(const std::string& job,
+                                                       const Checkpoint& checkpoint) const {
   std::vector<SavedPart> parts = load(job);
   std::erase_if(parts, [&](const SavedPart& part) {
     return part.token != checkpoint.token || part.epoch != checkpoint.epoch || part.base_epoch != 0 ||
@@ -339,30 +385,50 @@ void CheckpointStore::adopt(const std::string& job, const SavedPart& part, const
   note_committed(job, resumption);
 }
 
-bool CheckpointStore::forgives_read_error(const std::string& job) {
+void CheckpointStore::note_read_error(const std::string& job, const std::vector<SavedPart>& parts,
+                                      const std::string& file, const std::string& why) {
   const std::lock_guard lock(mutex_);
-  return ++failed_reads_[job] <= tries_to_read;
+  const unsigned earlier = failed_reads_[job]++;
+  if (earlier < tries_to_read) return;
+  for (const SavedPart& part : parts) {
+    doubts_.note_unreadable(job, part.files.contains(file) ? file : part.manifest,
+                            {why, now() + withholding_step * (earlier - tries_to_read)});
+  }
 }
 
 void CheckpointStore::condemn(const std::string& job, const SavedPart& part, const std::string& file) {
   const std::lock_guard lock(mutex_);
   if (listed_.contains(job)) listed_[job].erase(index_of(job, part));
   discard(index_of(job, part));
-  if (part.files.contains(file)) discard(files_of(job) / file);
+  if (!part.files.contains(file)) return;
+  discard(files_of(job) / file);
+  doubts_.forget(job, file);
+}
+
+bool CheckpointStore::reads_right(const std::string& job, const SavedPart& part, const std::string& file) {
+  std::string hash;
+  try {
+    hash = identify(files_of(job) / plain_name(file)).hash;
+  } catch (const std::system_error& error) {
+    if (!means_absence(error.code())) doubts_.note_unreadable(job, file, {error.what()});
+    throw;
+  }
+  doubts_.note_read(job, file);
+  if (!part.hashes.contains(file) || hash == part.hashes.at(file)) return true;
+  log_line(fmt::format("checkpoint file {} is damaged", (files_of(job) / file).string()));
+  return false;
 }
 
 bool CheckpointStore::check(const std::string& job, const SavedPart& part, const std::string& file) {
-  const auto hash = part.hashes.find(file);
-  if (hash == part.hashes.end() || identify(files_of(job) / plain_name(file)).hash == hash->second)
-    return true;
-  log_line(fmt::format("checkpoint file {} is damaged", (files_of(job) / file).string()));
+  if (reads_right(job, part, file)) return true;
   condemn(job, part, file);
   return false;
 }
 
 void CheckpointStore::reread(const std::string& job, const Checkpoint& checkpoint, Rereading reading) {
   std::error_code gone;  // which gives the earliest time
-  for (const SavedPart& part : parts_of(job, checkpoint)) {
+  for (const SavedPart& part : whole_parts_of(job, checkpoint)) {
+    read_doubted(job, part);
     const fs::file_time_type indexed = fs::last_write_time(index_of(job, part), gone);
     if (gone && reading == Rereading::changed) continue;
     fs::file_time_type latest = indexed;
@@ -386,129 +452,14 @@ void CheckpointStore::remove(const std::string& job) {
     listed_.erase(job);
     held_.erase(job);
     failed_reads_.erase(job);
+    unlisted_.erase(job);
   }
+  doubts_.forget(job);
   // A dying node or a late copy may still be writing. Under another name, the folder gets no new files.
   const fs::path doomed = root_ / ("." + security::random_hex(8));
   std::error_code error;
   fs::rename(root_ / job, doomed, error);
   discard(error ? root_ / job : doomed);
-}
-
-FileSizes CheckpointStore::offer(Connection& receiver, const std::string& job, const std::string& token,
-                                 const std::vector<SavedPart>& parts) {
-  return lacking_in(receiver.call("copy", {{"job", job}, {"attempt", token}, {"parts", parts}}), parts);
-}
-
-FileSizes CheckpointStore::ask_to_hold(Connection& receiver, const std::string& job, const std::string& token,
-                                       const SavedPart& piece) {
-  const Json request{{"job", job}, {"attempt", token}, {"piece", piece}, {"holds", true}};
-  return lacking_in(receiver.call("copy", request), {piece});
-}
-
-void CheckpointStore::send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
-                                   const std::function<void(const std::string& file)>& before_each,
-                                   const Sink& onlooker, std::uint64_t first_byte) const {
-  for (const auto& [name, bytes] : lacking) {
-    if (before_each) before_each(name);
-    const fs::path file = files_of(job) / plain_name(name);
-    const Descriptor opened(file, O_RDONLY);
-    const std::uint64_t size = fs::file_size(file);
-    if (::lseek(opened.get(), static_cast<off_t>(first_byte), SEEK_SET) < 0)
-      throw_errno("cannot read " + name);
-    receiver.send({{"bytes", size - std::min(size, first_byte)}});
-    read_open_file(opened, file, [&](std::string_view chunk) {
-      if (onlooker) onlooker(chunk);
-      receiver.send_bytes(chunk);
-    });
-  }
-  (void)receiver.reply();
-}
-
-void CheckpointStore::send_ahead(Connection& receiver, const std::string& job, const std::string& token,
-                                 const SavedPart& piece, std::uint64_t later_bytes,
-                                 const Sink& onlooker) const {
-  const Json reply = receiver.call(
-      "copy", {{"job", job}, {"attempt", token}, {"piece", piece}, {"later_bytes", later_bytes}});
-  send_offered(receiver, job, lacking_in(reply, {piece}), {}, onlooker,
-               reply.value("begun", std::uint64_t{0}));
-}
-
-// A broken connection may still be writing the same bytes. Each goes on from the file's end as it found it,
-// so a file that has its size has them all.
-void CheckpointStore::receive_rest(Connection& sender, const std::string& job, const std::string& name,
-                                   std::uint64_t bytes) {
-  const std::string begun = name + std::string(begun_mark);
-  Descriptor file(::open((files_of(job) / begun).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  const off_t end = file.get() < 0 ? -1 : ::lseek(file.get(), 0, SEEK_END);
-  if (end < 0) throw_errno("cannot write to " + files_of(job).string());
-  sender.send({{"lacking", Names{name}}, {"begun", end}});
-  sender.receive_bytes(sender.receive().at("bytes"),
-                       [&](std::string_view chunk) { write_all(file.get(), chunk, files_of(job)); });
-  const bool is_closed = ::close(file.release()) == 0;
-  const std::lock_guard lock(mutex_);
-  if (!is_closed || !has_file(job, begun, bytes)) {
-    discard(files_of(job) / begun);
-    throw std::runtime_error("a file of the checkpoint did not arrive whole");
-  }
-  fs::rename(files_of(job) / begun, files_of(job) / name);
-  if (!is_held(job, name)) received_[job][Age()].push_back(name);
-}
-
-void CheckpointStore::receive(Connection& sender, const Json& request) {
-  const std::string job = plain_name(request.at("job"));
-  const std::vector<SavedPart> parts = request.value("parts", std::vector<SavedPart>());
-  const std::string token = request.at("attempt");
-  const std::vector<SavedPart> offered =
-      request.contains("piece") ? std::vector{request["piece"].get<SavedPart>()} : parts;
-  const bool holds = request.contains("holds");
-  std::unique_lock lock(mutex_);
-  if (holds) {
-    require_current(job, token);
-    release(job, [&](const SavedPart& piece) { return piece.machine == offered.front().machine; });
-    held_[job].push_back(offered.front());
-  }
-  const bool resumes = parts.empty() && offered.size() == 1 && offered.front().files.size() == 1 &&
-                       is_held(job, offered.front().files.begin()->first);
-  lock.unlock();
-  FileSizes lacking;
-  for (const SavedPart& part : offered) {
-    for (const auto& [name, bytes] : part.files) {
-      if (!has_file(job, name, bytes)) lacking.emplace(name, bytes);
-    }
-  }
-  const std::uint64_t wanted_bytes = total_bytes(lacking) + request.value("later_bytes", std::uint64_t{0});
-  if (fs::space(files_of(job)).available < wanted_bytes + launch::spare_disk_bytes)
-    throw std::runtime_error("its disk is full");
-  if (lies_in_memory(root_) && std::cmp_less(launch::memory_room(files_of(job)), wanted_bytes))
-    throw std::runtime_error("its disk is full, being memory that the job needs");
-  Names names;
-  for (const auto& [name, bytes] : lacking) names.push_back(name);
-  if (holds) return sender.send({{"lacking", names}});
-  if (resumes && !names.empty()) {
-    receive_rest(sender, job, names.front(), lacking.begin()->second);
-    begin_sync(job, names.front());  // or a later cut would wait while all of the repair is synced
-    return sender.send(Json::object());
-  }
-  sender.send({{"lacking", names}});
-  for (const std::string& name : names) {
-    const std::uint64_t bytes = sender.receive().at("bytes");
-    Draft draft(files_of(job));
-    // TLS has checked them this far, and the part has the hash by which they are checked from here on.
-    sender.receive_bytes(bytes, [&](std::string_view chunk) { draft.append_unhashed(chunk); });
-    draft.close();
-    const std::lock_guard held(mutex_);
-    require_current(job, token);
-    draft.publish_private(files_of(job) / name);
-    received_[job][{offered.front().attempt, offered.front().epoch}].push_back(name);
-  }
-  add(job, token, parts);
-  // The machine that saved and synced an earlier attempt's part may be gone, or going.
-  if (!parts.empty() && parts.front().token != token) sync(job, parts);
-  if (!parts.empty() && parts.front().token == token) {
-    const std::lock_guard held(mutex_);
-    release(job, [&](const SavedPart& piece) { return piece.machine == parts.front().machine; });
-  }
-  sender.send(Json::object());
 }
 
 }  // namespace troth::keeper

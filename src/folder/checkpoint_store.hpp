@@ -5,9 +5,17 @@
 //   JOB/parts/ATTEMPT-EPOCH-DOMAIN  which files one part needs; written only once they are all here
 //   JOB/committed                   the latest checkpoint that this machine knows to be committed
 //
-// Only sync() waits for the disk. A checkpoint only saves time, and nodes check each file that they load.
-// A read error is thrown, and deletes nothing. An attempt is known by its token, since the number recurs when
-// a job's id is used again. Every method may block, and may be called from any thread.
+// Invariants:
+// 1. A copy is synced before it has an index, and before its sender is answered. So the files of any part
+// that
+//    a cut counts on are on the disk.
+// 2. Only what has been read and found wrong is deleted. A part with a file that cannot be read is
+// *withheld*:
+//    it stays, and does not count until that file has been read or replaced.
+//
+// Nodes check each file that they load. An attempt is known by its token, since the number recurs when a
+// job's id is used again. Every method may block, and may be called from any thread.
+// checkpoint_copies.cpp has the functions that give parts to another machine, and take them.
 #pragma once
 
 #include <atomic>
@@ -15,6 +23,8 @@
 #include <set>
 
 #include "control/connection.hpp"
+#include "control/loop.hpp"
+#include "folder/file_doubts.hpp"
 
 namespace troth::keeper {
 
@@ -47,12 +57,6 @@ struct SavedPart {
 TROTH_JSON(SavedPart, format, attempt, epoch, domain, token, machine, manifest, files, base_epoch,
            memory_bytes, moment, hashes)
 
-// A file that an earlier part has, and a new one needs too, is gone or has another size.
-class DamagedFile : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
 // A file counts as changed if it is younger than the index of its part.
 enum class Rereading : std::uint8_t { changed, all };
 
@@ -69,11 +73,13 @@ class CheckpointStore {
   void note_timeline(Timeline timeline) { timeline_ = std::make_shared<const Timeline>(std::move(timeline)); }
 
   // Deletes all but those three cuts, what has come of the last, what was salvaged, and what is held for
-  // repairs. It refuses other attempts from now on, and returns the parts that are whole. Requires: attempts
-  // begin in their order.
+  // repairs. It refuses other attempts from now on, and returns the parts that are whole and not withheld.
+  // Requires: attempts begin in their order.
   std::vector<SavedPart> begin_attempt(const std::string& job, const std::string& token,
                                        const Checkpoint& restore, const Checkpoint& young = {},
                                        const Checkpoint& pending = {});
+  // "", or why a part of that cut may be here although begin_attempt() has left it out.
+  [[nodiscard]] std::string why_withheld(const std::string& job, const Checkpoint& cut);
   // The machines for which files are held.
   [[nodiscard]] Names senders(const std::string& job);
 
@@ -93,10 +99,10 @@ class CheckpointStore {
   // Has the disk begin on a file, so that sync() has less to wait for. That also reports any error.
   void begin_sync(const std::string& job, const std::string& name) const;
   // Makes parts that have been added outlast a power cut.
-  void sync(const std::string& job, const std::vector<SavedPart>& parts) const;
+  void sync(const std::string& job, const std::vector<SavedPart>& parts);
   // Its steps. The first leaves out the `synced` files, and may come before add(). Once is enough for the
-  // last.
-  void sync_files(const std::string& job, const std::vector<SavedPart>& parts, const FileSizes& synced) const;
+  // last. A file whose sync has failed once throws DamagedFile.
+  void sync_files(const std::string& job, const std::vector<SavedPart>& parts, const FileSizes& synced);
   void sync_indexes(const std::string& job, const std::vector<SavedPart>& parts) const;
   void sync_folders(const std::string& job) const;
 
@@ -110,11 +116,13 @@ class CheckpointStore {
   [[nodiscard]] std::vector<SavedPart> parts_of(const std::string& job, const Checkpoint& checkpoint) const;
   void adopt(const std::string& job, const SavedPart& part, const Resumption& resumption);
 
-  // Counts a node's read error, and says whether there have been so few that the fault may yet pass.
-  [[nodiscard]] bool forgives_read_error(const std::string& job);
+  // A node could not read `file` of those parts. Once that has happened too often, they are withheld.
+  void note_read_error(const std::string& job, const std::vector<SavedPart>& parts, const std::string& file,
+                       const std::string& why);
   // Forgets a part that a node could not load, and deletes `file` if the part has it.
   void condemn(const std::string& job, const SavedPart& part, const std::string& file);
-  // Returns whether that file of the part reads right, and condemns it otherwise.
+  // Returns whether that file of the part reads right, and condemns it otherwise. A read error is thrown,
+  // and withholds the part.
   [[nodiscard]] bool check(const std::string& job, const SavedPart& part, const std::string& file);
   // Checks files of a checkpoint, from the disk.
   void reread(const std::string& job, const Checkpoint& checkpoint, Rereading reading = Rereading::all);
@@ -139,6 +147,8 @@ class CheckpointStore {
   void receive(Connection& sender, const Json& request);
 
  private:
+  static constexpr std::string_view begun_mark = ".begun";
+
   using Age = std::pair<std::uint32_t, std::int64_t>;  // attempt and epoch
   using Listed = std::map<std::string, SavedPart>;     // by the path of its index
 
@@ -147,12 +157,23 @@ class CheckpointStore {
   [[nodiscard]] bool has_file(const std::string& job, const std::string& name, std::uint64_t bytes) const;
   [[nodiscard]] bool is_whole(const std::string& job, const SavedPart& part) const;
   [[nodiscard]] bool is_of_lost_past(const std::string& job, const SavedPart& part) const;
+  [[nodiscard]] std::string why_withheld(const std::string& job, const SavedPart& part) const;
+  [[nodiscard]] std::vector<SavedPart> whole_parts_of(const std::string& job,
+                                                      const Checkpoint& checkpoint) const;
+  // As check(), but it leaves the condemning to its caller.
+  [[nodiscard]] bool reads_right(const std::string& job, const SavedPart& part, const std::string& file);
+  void read_doubted(const std::string& job, const SavedPart& part);
   [[nodiscard]] std::vector<SavedPart> load(const std::string& job) const;
   [[nodiscard]] Listed by_index(const std::string& job, const std::vector<SavedPart>& parts) const;
   std::vector<SavedPart> keep_only(const std::string& job, const std::vector<Checkpoint>& cuts,
                                    const Names& files);
+  [[nodiscard]] FileSizes lacking_of(const std::string& job, const std::vector<SavedPart>& parts) const;
   void receive_rest(Connection& sender, const std::string& job, const std::string& name, std::uint64_t bytes);
-  // These two require the mutex.
+  // Gives a file that has arrived its name. `note` is called with the mutex held, and may throw to refuse it.
+  void admit(const std::string& job, const fs::path& arrived, const std::string& name, const Action& note);
+  void secure_copies(const std::string& job, const std::string& token, const std::vector<SavedPart>& parts);
+  // These require the mutex.
+  [[nodiscard]] FileSizes synced_files(const std::string& job) const;
   [[nodiscard]] bool is_held(const std::string& job, const std::string& name) const;
   void release(const std::string& job, const std::function<bool(const SavedPart& held)>& is_over);
   void require_current(const std::string& job, const std::string& token) const;
@@ -161,7 +182,9 @@ class CheckpointStore {
   std::atomic<std::shared_ptr<const Timeline>> timeline_;  // null until it is known
   std::mutex mutex_;                                       // held while the set of parts changes
   std::map<std::string, std::string> tokens_;              // of each job's current attempt
-  std::map<std::string, unsigned> failed_reads_;           // since the job last saved a part here
+  std::map<std::string, std::string> unlisted_;            // why a job's indexes could not be read, if so
+  FileDoubts doubts_;
+  std::map<std::string, unsigned> failed_reads_;  // since the job last saved a part here
   // What the indexes say, for each job that has a token. Only the routine of a cut goes by this: a restore or
   // a check reads the disk.
   std::map<std::string, Listed> listed_;

@@ -72,7 +72,7 @@ void Monitor::note_job(JobRecord record, bool is_new_write) {
     count("young cuts");
     check_young(job.young.cut);
   }
-  if (job.young.cut.attempt == job.attempts && !job.history.empty() &&
+  if (job.young.cut.attempt == job.attempts && !is_lone(job.young.cut) && !job.history.empty() &&
       job.history.back().contains("final_cut") && job.history.back().at("ended_because") != stopped_to_grow)
     violation(fmt::format("job {} has given up its machines with only a young cut", id));
   if (!has_ended(job.state)) return;

@@ -87,9 +87,7 @@ void RunWatch::on_lost_parts(const Machine& machine) {
 
 void RunWatch::check_commit(const Checkpoint& checkpoint) const {
   const auto saved = saved_.find(checkpoint);
-  const auto is_safe = [&](const auto& each) {
-    return each.second.size() > (lone_.contains(checkpoint.token) ? 0U : 1U);
-  };
+  const auto is_safe = [&](const auto& each) { return each.second.size() > (is_lone(checkpoint) ? 0U : 1U); };
   if (saved == saved_.end() || std::ranges::count_if(saved->second.holders, is_safe) < checkpoint.parts)
     violation(fmt::format("G4: cut {} of attempt {} is committed before each part has two copies",
                           checkpoint.epoch, checkpoint.attempt));

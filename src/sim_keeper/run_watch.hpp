@@ -34,6 +34,7 @@ class RunWatch {
   }
   void forget_holds() { holds_ = last_holds_ = {}; }
   void on_lost_parts(const Machine& machine);
+  [[nodiscard]] bool is_lone(const Checkpoint& cut) const { return lone_.contains(cut.token); }
   void check_commit(const Checkpoint& checkpoint) const;
   void check_young(const Checkpoint& cut) const;
   void check_start_from(const Order& order, const Checkpoint& cut) const;

@@ -84,8 +84,9 @@ struct HeldParts {
   std::vector<launch::Part> parts;   // `domain` is the one that saved it
   std::vector<std::uint32_t> own;    // those of them that this machine saved
   std::vector<std::uint64_t> bytes;  // of memory, for each of `parts`; 0 if the program does not say
+  std::string unreadable;            // "", or why it leaves out a part that it may have
 };
-TROTH_JSON(HeldParts, parts, own, bytes)
+TROTH_JSON(HeldParts, parts, own, bytes, unreadable)
 
 // One machine's share of an attempt. It changes a fixed number of times.
 struct Share {

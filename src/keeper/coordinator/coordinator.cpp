@@ -70,8 +70,7 @@ void carry_into(const Timeline& timeline, JobRecord& job) {
   if (timeline.has(written) || has_ended(job.state) || job.attempts == 0 || is_too_old(job)) return;
   log_line(fmt::format("job {} starts from its root, since the catalog has gone back", job.submission.id));
   History(job.history).end("the catalog has gone back", unix_seconds());
-  job.checkpoint = {};
-  job.checkpoint_seconds = 0;
+  drop_checkpoint(job);
   job.checkpoint_effort = {};
   job.groups_saved = job.groups.tasks = 0;
 }

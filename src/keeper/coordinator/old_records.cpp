@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "keeper/rules/cuts.hpp"
+
 namespace troth::keeper {
 
 namespace {
@@ -25,7 +27,7 @@ bool convert(JobRecord& job, const Deletions& deleted) {
   if (!is_too_old(job) || (job.held && job.checkpoint.attempt == 0)) return is_unnamed;
   // Only its own program could read the checkpoint.
   job.held = true;
-  job.checkpoint = {};
+  drop_checkpoint(job);
   job.checkpointed_on.clear();
   return true;
 }

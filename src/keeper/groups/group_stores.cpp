@@ -93,7 +93,9 @@ GroupCopy shelter_group_part(Machine& machine, const std::string& job, const std
   const std::string token = security::random_hex(8);
   (void)machine.checkpoints.begin_attempt(store, token, checkpoint);
   if (const std::string error = fetch_group_part(machine, store, token, sources, part); !error.empty()) {
-    if (machine.checkpoints.parts_of(store, checkpoint).empty()) machine.checkpoints.remove(store);
+    if (machine.checkpoints.parts_of(store, checkpoint).empty() &&
+        machine.checkpoints.why_withheld(store, checkpoint).empty())
+      machine.checkpoints.remove(store);
     throw Refusal(error);
   }
   note_group(machine, store, life, order);

@@ -14,6 +14,7 @@ constexpr std::chrono::seconds longest_salvage{3};
 
 HeldParts Attempt::held_of(const Checkpoint& cut) const {
   HeldParts held;
+  if (prepared_->withheld.contains(cut)) held.unreadable = prepared_->withheld.at(cut);
   for (const SavedPart& part : prepared_->parts) {
     if (!part.is_of(cut)) continue;
     const auto newer = std::ranges::find_if(prepared_->salvaged, [&](const SavedPart& each) {
@@ -230,14 +231,17 @@ void Attempt::on_restore_failed(const Domain& domain, const Json& message) {
   std::ranges::copy(prepared_->salvaged, std::back_inserter(parts));
   const auto lacks_file = [&](const SavedPart& part) { return !part.files.contains(file); };
   if (!std::ranges::all_of(parts, lacks_file)) std::erase_if(parts, lacks_file);
-  const auto conclude = [this, text = fmt::format("checkpoint file {}: {}", file,
-                                                  message.value("error", ""))](Trouble trouble) {
+  const std::string text = fmt::format("checkpoint file {}: {}", file, message.value("error", ""));
+  const auto conclude = [this, text](Trouble trouble) {
     done_ = false;
     complain({trouble, text});
   };
-  const auto condemn = [&store = machine_.checkpoints, job = order_.submission.id, parts, file,
+  const auto condemn = [&store = machine_.checkpoints, job = order_.submission.id, parts, file, text,
                         unreadable = message.value("unreadable", false)] {
-    if (unreadable && store.forgives_read_error(job)) return Trouble::unfit;
+    if (unreadable) {
+      store.note_read_error(job, parts, file, text);
+      return Trouble::unfit;
+    }
     for (const SavedPart& part : parts) store.condemn(job, part, file);
     return Trouble::bad_part;
   };

@@ -65,8 +65,6 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     if (all.empty()) return;
     for (const SavedPart& part : all) inherited.insert(part.files.begin(), part.files.end());
     for (const auto& [name, bytes] : newest) inherited.erase(name);
-    const std::future<void> on_disk = std::async(
-        std::launch::async, [&] { run_logged([&] { machine.checkpoints.sync(charge.job, all); }); });
     (void)copy(of_checkpoint);
     if (!are_same) (void)copy(loaded);
   }
@@ -76,7 +74,7 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
     CheckpointStore& store = machine.checkpoints;
     const std::string& job = charge.job;
     Phases phases;
-    FileSizes known;
+    FileSizes known = inherited;
     for (const auto& [domain, files] : synced) known.insert(files.begin(), files.end());
     std::future<void> files_on_disk =
         std::async(std::launch::async, [&, parts] { store.sync_files(job, parts, known); });

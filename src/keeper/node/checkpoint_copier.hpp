@@ -39,7 +39,7 @@ class CheckpointCopier {
     bool is_young = false;
   };
 
-  // Syncs and copies parts of earlier attempts: the `committed` ones that are this machine's to repair, and
+  // Copies parts of earlier attempts: the `committed` ones that are this machine's to repair, and
   // those that it has `loaded`. They may be the same. No partner is behind for lack of the `newest` files,
   // which only a pending cut has.
   void inherit(std::vector<SavedPart> committed, std::vector<SavedPart> loaded, FileSizes newest = {});

@@ -102,6 +102,8 @@ Prepared take_stock(Machine& machine, const Order& order, bool working) {
     for (SavedPart& part :
          machine.checkpoints.begin_attempt(job, order.token, order.restore, order.young, order.pending))
       (part.base_epoch == 0 ? prepared.parts : prepared.salvaged).push_back(std::move(part));
+    for (const Checkpoint& cut : {order.restore, order.young})
+      prepared.withheld[cut] = machine.checkpoints.why_withheld(job, cut);
     prepared.senders = machine.checkpoints.senders(job);
     if (!working) return;
     machine.blobs.require_inodes();

@@ -19,10 +19,11 @@ struct Prepared {
   std::map<std::string, launch::PlacedInput> placed_inputs;
   std::shared_ptr<InputServer> input_server;  // if there are any
   JobInput input;
-  std::vector<Listener> listeners;  // one for each domain
-  std::vector<SavedPart> parts;     // of the cuts that may be restored, held here
-  std::vector<SavedPart> salvaged;  // newer versions of some of them
-  Names senders;                    // as in the Share
+  std::vector<Listener> listeners;             // one for each domain
+  std::vector<SavedPart> parts;                // of the cuts that may be restored, held here
+  std::vector<SavedPart> salvaged;             // newer versions of some of them
+  std::map<Checkpoint, std::string> withheld;  // why a part of each is left out, or ""
+  Names senders;                               // as in the Share
   std::shared_ptr<OutputCapture> output;
   std::uint64_t trace_bytes = 0;  // for each domain
   Names segments;                 // the hashes of those that it has put in the cache

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/plant.hpp"
+#include "base/require.hpp"
 #include "base/seconds.hpp"
 #include "control/policy.hpp"
 
@@ -32,6 +33,7 @@ void record_cut(JobRecord& record, const Checkpoint& cut, bool is_young) {
     ++record.checkpoints;
     return;
   }
+  require(record.checkpoint.attempt != 0, "a young cut has no checkpoint beside it");
   if (record.young.cut.attempt == 0)
     record.young = {{}, record.checkpoint_seconds, record.checkpoint_at, record.checkpoint_effort};
   record.young.cut = cut;

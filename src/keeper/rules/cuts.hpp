@@ -4,6 +4,8 @@
 // A job's cut is *young* if some machine has left out a partner that still lacks its older files. The catalog
 // names it beside the checkpoint, and the next cut may begin. It is *promoted* to be the checkpoint if its
 // copies are made before a newer cut is heard of. See journal/recovery/young-cuts.md.
+// A *lone* attempt has no partner, although the cluster has other machines. Its cuts are young too, so that
+// one copy never replaces two.
 //
 // Before either, a cut is *pending*: every machine has saved and audited it, but copies are on their way.
 // Only the coordinator's memory has it, and nothing is deleted for it. A loss needs only the lost machine's
@@ -22,9 +24,9 @@ inline constexpr const char* stopped_to_grow = "more machines can join";
 [[nodiscard]] Demand demand_for(Leave leave, std::string reason = "");
 
 // Enters a cut in the record, all but its figures, which are to follow. So those of a checkpoint that is
-// overtaken by a young cut are set aside.
+// overtaken by a young cut are set aside. Requires: a young cut has a checkpoint.
 void record_cut(JobRecord& record, const Checkpoint& cut, bool is_young);
-// The job is to go back to its checkpoint, or to its root.
+// The job is to go back to its checkpoint, or to its root. Nothing else clears a cut.
 void drop_young_cut(JobRecord& record);
 void drop_checkpoint(JobRecord& record);
 

@@ -24,12 +24,6 @@ constexpr Duration longest_wait_for_others = 3s;
 
 Duration back_off(unsigned failures) { return 100ms * ((1U << std::min(failures, 7U)) - 1); }
 
-RestartPolicy::Decision go_back(const RestartPolicy::Facts& facts, const std::string& why) {
-  using enum RestartPolicy::Step;
-  if (facts.is_from_young) return {restart_from_commit, "it goes back to its last checkpoint, since " + why};
-  return {restart_from_root, "it starts from its root, since " + why};
-}
-
 }  // namespace
 
 TROTH_JSON(Complaint, from, about)
@@ -47,7 +41,7 @@ void RestartPolicy::note_checkpoint() {
   record_.exits_since_checkpoint = 0;
   record_.exit_sites.clear();
   bad_files_.clear();
-  false_starts_ = spoilt_moves_ = 0;
+  false_starts_ = spoilt_moves_ = refused_restores_ = 0;
 }
 
 void RestartPolicy::list(Lessons& lessons) {
@@ -131,6 +125,23 @@ RestartPolicy::Decision RestartPolicy::on_finding(const Facts& facts) {
     default:
       return restart;
   }
+}
+
+// A driver has forgotten the calls that the checkpoint has. Memory can be added at any time. But a task that
+// goes on differing from its history is not deterministic, and nothing will ever load that checkpoint.
+RestartPolicy::Decision RestartPolicy::go_back(const Facts& facts, const std::string& why) {
+  if (facts.is_from_young)
+    return {Step::restart_from_commit, "it goes back to its last checkpoint, since " + why};
+  const bool lacks_room = facts.findings.front().verdict.trouble == Trouble::no_memory;
+  if (!record_.submission.driven || (!lacks_room && !placement_.is_patient(facts.now)))
+    return {Step::restart_from_root, "it starts from its root, since " + why};
+  placement_.step_aside();
+  return {Step::restart_when_changed,
+          fmt::format("it keeps its driver's remotes, and {}, since {}",
+                      lacks_room ? "waits for more memory or machines, or for `troth cancel`"
+                                 : "tries its checkpoint again for up to ten minutes",
+                      why),
+          lacks_room ? 1s * (1U << std::min(refused_restores_++, 8U)) : back_off(++refused_restores_)};
 }
 
 RestartPolicy::Decision RestartPolicy::slowly(Decision restart) {

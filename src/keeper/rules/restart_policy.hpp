@@ -5,6 +5,7 @@
 // 1. A fault that passes never fails a job, and nor does one that only some of its machines have.
 // 2. A job that fails wherever it runs is failed in the end.
 // 3. The job is not blamed for an error until each of its machines has checked its copy of the program.
+// 4. A driver's job never leaves its checkpoint for lack of room, since it would lose its remotes.
 #pragma once
 
 #include "control/policy.hpp"
@@ -49,6 +50,7 @@ class RestartPolicy {
     restart_wide,         // with the trunk on all the job's machines
     restart_from_commit,  // and not from its young cut
     restart_from_root,
+    restart_when_changed,  // after the delay, or as soon as machines come or go
     ungroup,
     fail,
   };
@@ -93,6 +95,7 @@ class RestartPolicy {
   Decision on_death(const Facts& facts, Decision restart);
   Decision on_failed_start(const Facts& facts, Decision restart);
   Decision on_unfit(const Facts& facts, Decision restart);
+  Decision go_back(const Facts& facts, const std::string& why);
   Decision slowly(Decision restart);
 
   JobRecord& record_;
@@ -105,6 +108,7 @@ class RestartPolicy {
   unsigned false_starts_ = 0;             // attempts in a row that a machine was unfit for
   unsigned wasted_runs_ = 0;              // attempts that had begun to run when a machine proved unfit
   unsigned spoilt_moves_ = 0;
+  unsigned refused_restores_ = 0;  // in a row, of a driver's checkpoint that is sound
   // By machine: attempts since the last checkpoint that it spoilt.
   std::map<std::string, unsigned> bad_files_;
 };

@@ -124,7 +124,39 @@ TEST_F(Checkpoints, AReadErrorThatLastsDoesNotStopTheJobForGood) {
   with_unreadable("1-1-0", [&] {
     for (int tries = 0; tries < 7; ++tries) EXPECT_ANY_THROW(store.begin_attempt("job", "next", committed));
     EXPECT_TRUE(store.begin_attempt("job", "next", committed).empty());
+    EXPECT_NE(store.why_withheld("job", committed), "");
   });
+  EXPECT_EQ(store.begin_attempt("job", "last", committed).size(), 1U);
+  EXPECT_EQ(store.why_withheld("job", committed), "");
+}
+
+TEST_F(Checkpoints, AFileThatNodesCannotReadIsWithheldUntilAnotherMachineReplacesIt) {
+  store.begin_attempt("job", "first", {});
+  const SavedPart part = save(store, "first", 1);
+  const Checkpoint committed{1, 1, 1, "first"};
+  for (int tries = 0; tries < 100; ++tries) store.note_read_error("job", {part}, "values", "a bad sector");
+  EXPECT_TRUE(store.begin_attempt("job", "second", committed).empty());
+  EXPECT_EQ(store.why_withheld("job", committed), "a bad sector");
+  EXPECT_TRUE(has("values") && store.parts_of("job", committed).empty());
+
+  CheckpointStore other(dir / "other");
+  other.begin_attempt("job", "first", {});
+  save(other, "first", 1);
+  FileSizes lacking;
+  receive([&](Connection& receiver) {
+    lacking = CheckpointStore::offer(receiver, "job", "second", {part});
+    other.send_offered(receiver, "job", lacking);
+  }).get();
+  EXPECT_EQ(lacking, (FileSizes{{"values", 5}}));
+  EXPECT_EQ(store.begin_attempt("job", "third", committed).size(), 1U);
+}
+
+TEST_F(Checkpoints, AFailedSyncIsRememberedUnderEveryNameOfTheFile) {
+  store.begin_attempt("job", "first", {});
+  for (const char* name : {"first-name", "second-name"})
+    fs::create_symlink("/dev/null", store.files_of("job") / name);  // which cannot be synced
+  EXPECT_THROW(store.sync_files("job", {{.files = {{"first-name", 0}}}}, {}), std::system_error);
+  EXPECT_THROW(store.sync_files("job", {{.files = {{"second-name", 0}}}}, {}), DamagedFile);
 }
 
 TEST_F(Checkpoints, ALateCopyOfADeletedJobLeavesNoFile) {

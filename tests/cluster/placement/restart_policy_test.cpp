@@ -267,6 +267,25 @@ TEST_F(OneDecision, AJobLacksMemoryOnlyOnAllItsMachinesAndFromItsRoot) {
   EXPECT_EQ(decide(Trouble::no_memory).step, Step::fail);
 }
 
+TEST_F(OneDecision, ADriversJobKeepsItsCheckpointWhileThatMayYetBeLoaded) {
+  record.submission.driven = facts.restored = true;
+  facts.working.emplace_back("m2");
+  const auto diverge = [&] {
+    facts.findings = {{"m1", {Trouble::bad_part, "a task diverged", whole_checkpoint}}};
+    return policy.decide(facts).step;
+  };
+  EXPECT_EQ(diverge(), Step::restart_when_changed);
+  Duration waited{};
+  for (int tries = 0; tries < 100; ++tries) {
+    const RestartPolicy::Decision decision = decide(Trouble::no_memory);
+    EXPECT_EQ(decision.step, Step::restart_when_changed);
+    waited += decision.delay;
+  }
+  EXPECT_GT(waited, 5h);
+  facts.now += waited;
+  EXPECT_EQ(diverge(), Step::restart_from_root);
+}
+
 TEST_F(OneDecision, ADriversJobWaitsForTheMachinesThatItsCheckpointNeeds) {
   facts.restored = true;
   facts.fleet.back().up = false;

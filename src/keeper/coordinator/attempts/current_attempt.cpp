@@ -44,14 +44,21 @@ CurrentAttempt::CurrentAttempt(Leadership& leadership, const Order& order, const
       run_(leadership.roster, order),
       signal_{.attempt = order.attempt, .committed = order.restore, .young = order.young},
       progress_(checkpoint),
+      asked_(order.boots.begin(), order.boots.begin() + order.working),
       on_trial_(on_trial),
       pending_(pending) {}
 
-void CurrentAttempt::hear(const Tally& tally) {
+void CurrentAttempt::hear(const Tally& tally, const JobRecord& record) {
   tally_ = with_spent_of(tally_, tally);
+  // Its first checkpoint replaces none.
+  tally_.is_young |= record.checkpoint.attempt != 0 && is_lone();
   progress_.note(tally_, now());
   if (!on_trial_ && cuts_.is_pending(tally_, order().working) && pending_.cut != latest_cut().cut)
     pending_ = latest_cut();
+}
+
+bool CurrentAttempt::is_lone() const {
+  return order().machines.size() == 1 && leadership_.several_machines();
 }
 
 PendingCut CurrentAttempt::latest_cut() const {
@@ -63,6 +70,12 @@ PendingCut CurrentAttempt::latest_cut() const {
 
 void CurrentAttempt::publish_signal() {
   leadership_.tree.publish(board_key(signal_prefix, order().submission.id), signal_);
+}
+
+bool CurrentAttempt::has_asked_all_that_are_up() const {
+  return std::ranges::all_of(leadership_.roster.entries(), [this](const auto& each) {
+    return each.second.state != "up" || asked_.contains(each.second.report.member.boot);
+  });
 }
 
 void CurrentAttempt::note_moved_parts(bool any, std::string problem) {
@@ -195,7 +208,10 @@ bool CurrentAttempt::commit(JobRecord& record) {
 void CurrentAttempt::note_recorded(const Checkpoint& checkpoint, const Checkpoint& young,
                                    const std::optional<Demand>& asked, double seconds_between_losses) {
   const bool is_young = young.attempt != 0;
-  if (follow(cuts_.give_way_at_commit(asked, (is_young ? young : checkpoint).epoch, tally_, is_young), asked))
+  // No wait would bring a lone attempt's copies.
+  const bool awaits_copies = is_young && !is_lone();
+  if (follow(cuts_.give_way_at_commit(asked, (is_young ? young : checkpoint).epoch, tally_, awaits_copies),
+             asked))
     return;
   signal_.committed = checkpoint;
   signal_.young = young;

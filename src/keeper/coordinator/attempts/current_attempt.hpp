@@ -35,12 +35,22 @@ class CurrentAttempt {
   [[nodiscard]] const Tally& tally() const { return tally_; }
   [[nodiscard]] const JobProgress& progress() const { return progress_; }
   [[nodiscard]] const Signal& signal() const { return signal_; }
-  void hear(const Tally& tally);
+  void hear(const Tally& tally, const JobRecord& record);
   void publish_signal();
   void replace_spare(const Member& spare) { run_.replace_spare(spare); }
 
   // Its start, in this order.
+  // The keepers with those boots have been asked for parts. Those that work in it always are.
+  void note_asked(const Names& boots) { asked_.insert(boots.begin(), boots.end()); }
+  [[nodiscard]] bool has_asked_all_that_are_up() const;
   void note_moved_parts(bool any, std::string problem);
+  void note_unreadable(bool is_of_young, std::string why) {
+    unreadable_.at(is_of_young ? 1 : 0) = std::move(why);
+  }
+  // By a machine that was asked for parts, and is not in the attempt.
+  [[nodiscard]] const std::string& unreadable(bool is_of_young) const {
+    return unreadable_.at(is_of_young ? 1 : 0);
+  }
   [[nodiscard]] const std::string& moving_problem() const { return moving_problem_; }
   // These two return what it still waits for, or "".
   [[nodiscard]] std::string await_prepared();
@@ -68,6 +78,8 @@ class CurrentAttempt {
   // Its checkpoints.
   // Its own, or the one that it was given until a cut overtakes that; or none.
   [[nodiscard]] const PendingCut& pending() const { return pending_; }
+  // It has no second machine for its copies, although the cluster has others. Its cuts are then young.
+  [[nodiscard]] bool is_lone() const;
   void drop_pending() { pending_ = {}; }
   [[nodiscard]] bool should_regain_histories() const;
   [[nodiscard]] bool has_failed_cut() const { return cuts_.has_failed(tally_); }
@@ -119,8 +131,10 @@ class CurrentAttempt {
   Tally tally_;
   JobProgress progress_;
 
+  std::set<std::string> asked_;
   bool was_given_parts_ = false;
   std::string moving_problem_;
+  std::array<std::string, 2> unreadable_;
   Instant examined_at_;
   std::uint32_t domains_ = 0;
   bool restores_ = false;

@@ -187,6 +187,8 @@ void Job::advance(const Tallies& tallies) {
     if (up > std::exchange(*up_when_missed_, up)) not_before_ = now() + 1s;
     if (up == leadership_.roster.entries().size()) not_before_ = now();
   }
+  if (retries_after_ && *retries_after_ != leadership_.roster.version())
+    not_before_ = std::min(not_before_, now() + 1s);
   if (!current_ && root_at_ && now() > missed_at_ + Placement::longest_idle_claim) placement_.step_aside();
   if (has_ended(record_.state)) return;
   if (!current_) restarts_.note_waiting(now());
@@ -207,7 +209,7 @@ void Job::advance(const Tallies& tallies) {
 }
 
 void Job::hear(const Tally& tally) {
-  current_->hear(tally);
+  current_->hear(tally, record_);
   note_groups(tally.groups);
   if (writes_ == 0 && now() > saved_at_ + tally_period) save();
 }
@@ -569,6 +571,12 @@ Json Job::summary() const {
                   {"memory_bytes", tally.memory_bytes},
                   {"cores", current_->run().cores(own_machines())},
                   {"machines", own_machines().size()}});
+  if (current_->is_lone() && saved_.submission.checkpoints) {
+    summary["note"] =
+        "no other machine can take a copy of its latest work, so its last checkpoint stays; start or mend "
+        "one, "
+        "or `troth forget` those that are gone";
+  }
   if (!tally.note.empty()) summary["note"] = tally.note;
   if (current_->signal().finishing && !result_->problem().empty()) {
     summary["waiting"] = "the result needs two copies: " + result_->problem();

@@ -158,6 +158,8 @@ class Job {
   void order_attempt();
   bool awaits_parts();
   void shelter_checkpoint();
+  void conclude_shelter();
+  void conclude_young_shelter();
   void record_holders(const Names& machines);
   void watch_callers();
   [[nodiscard]] Json desk() const;
@@ -201,8 +203,11 @@ class Job {
   [[nodiscard]] bool awaits_earlier_nodes();
   void lay_out();
   [[nodiscard]] bool spares_checkpoint();
+  // These are in job_missing_parts.cpp.
   [[nodiscard]] bool loses_machines_for_good() const;
   bool awaits_checkpoint(bool lacks_only_young);
+  [[nodiscard]] Duration search_delay() const;
+  void note_readable_parts();
   bool check_identities();
   void settle_checkpoint();
   void finish();
@@ -266,11 +271,14 @@ class Job {
     bool is_idle = false;
   } callers_;
   bool deleting_ = false;
-  bool resumes_finishing_ = false;             // an earlier reign may have left copies of its result
-  std::optional<Instant> root_at_;             // when to stop waiting for the rest of the checkpoint
-  Instant missed_at_;                          // when that wait began
-  std::optional<std::size_t> up_when_missed_;  // how many machines were up when it was found wanting
-  unsigned searches_ = 0;                      // for the rest of it, during that wait
+  bool resumes_finishing_ = false;              // an earlier reign may have left copies of its result
+  std::optional<Instant> root_at_;              // when to stop waiting for the rest of the checkpoint
+  Instant missed_at_;                           // when that wait began
+  std::optional<std::size_t> up_when_missed_;   // how many machines were up when it was found wanting
+  unsigned searches_ = 0;                       // for the rest of it, during that wait
+  HeldParts Share::*unread_ = nullptr;          // the cut that waits for a machine to read a part
+  std::optional<std::uint64_t> retries_after_;  // that version of the roster, however soon that is
+  bool has_tried_young_ = false;                // to shelter it, just before the checkpoint
   Instant not_before_;
   std::string waiting_;
   Names waits_for_;                       // jobs

@@ -12,15 +12,7 @@
 
 namespace troth::keeper {
 
-using namespace std::chrono_literals;
-
 namespace {
-
-constexpr unsigned least_searches = 3;  // for a part that a machine which is up may have
-constexpr Duration longest_wait_for_checkpoint = 10min;
-constexpr Duration partition_patience = 2min;
-// Less work than this is done again at once, if its young cut has lost a part and the checkpoint has not.
-constexpr double least_awaited_young_seconds = 15;
 
 // An identity is words with spaces between, in quotes.
 std::string words_only_in(const std::string& identity, const std::string& other) {
@@ -97,6 +89,8 @@ void Job::begin_attempt(Placement::Choice choice) {
     if (leadership_.roster.is_up(copy.machine)) order.holders.push_back(copy.machine);
   }
   up_when_missed_.reset();
+  unread_ = nullptr;
+  retries_after_.reset();
   restarts_.note_attempt();
   found_.reset();
   delivery_.reset();
@@ -212,6 +206,9 @@ void Job::handle(std::vector<Finding> findings, const std::string& lost) {
     case Step::restart_from_root:
       drop_checkpoint(record_);
       break;
+    case Step::restart_when_changed:
+      retries_after_ = roster.version();
+      break;
     case Step::restart:
       if (!lost.empty() || !decision.sits_out.empty()) note_wasted_start();
       break;
@@ -265,71 +262,6 @@ void Job::lay_out() {
   current_->lay_out(layout, record_);
 }
 
-// Just one has gone since the young cut, so this is no power cut. And one that went before has now been away
-// for about as long as the job would wait for this one.
-bool Job::loses_machines_for_good() const {
-  const auto gone_since = [this](double at) {
-    return std::ranges::count_if(leadership_.roster.entries(), [at](const auto& each) {
-      return each.second.is_given_up() && each.second.given_up_at > at;
-    });
-  };
-  return gone_since(record_.checkpoint_at) == 1 && gone_since(record_.young.committed_at) > 1;
-}
-
-// A part is missing. Its holders may be only cut off, so wait for them for as long as starting over would
-// cost. That takes at most twice as long as knowing whether they will return.
-bool Job::awaits_checkpoint(bool lacks_only_young) {
-  const bool has_young = record_.young.cut.attempt != 0;
-  const std::chrono::duration<double> at_stake(record_.checkpoint_seconds -
-                                               (lacks_only_young ? record_.young.committed_seconds : 0));
-  if (lacks_only_young && (!has_young || at_stake.count() < least_awaited_young_seconds ||
-                           (!root_at_ && loses_machines_for_good())))
-    return false;
-  const char* const outcome = lacks_only_young ? "goes back to an earlier one" : "starts from its root";
-  const Roster& roster = leadership_.roster;
-  const std::size_t up = roster.count_up();
-  if (!root_at_) {
-    searches_ = 0;
-    missed_at_ = now();
-  }
-  // A driver forgets the calls that a checkpoint has, so its job cannot start over without loss.
-  const bool is_irreplaceable = record_.submission.driven && !lacks_only_young;
-  if (is_irreplaceable) {
-    const Instant since = up < roster.entries().size() ? now() : missed_at_;
-    root_at_ = std::max(root_at_.value_or(since), since + longest_wait_for_checkpoint);
-  } else if (!root_at_ || has_young) {
-    // Three holders far apart seldom die together, so a partition is the likelier cause, and those heal.
-    const Duration least =
-        partners_wanted(roster.entries().size()) > 1 && !lacks_only_young ? partition_patience : 0s;
-    root_at_ = missed_at_ +
-               std::clamp(std::chrono::duration_cast<Duration>(at_stake), least, longest_wait_for_checkpoint);
-  }
-  // From now on, order_attempt() asks every machine.
-  const std::string& problem = current_->moving_problem();
-  if (++searches_ == 1 && current_->order().working < up) {
-    stop("a machine that was left out may have the rest of the checkpoint");
-  } else if (!problem.empty() && crew_.wants_narrow_trunk() && record_.checkpoint_working > 1) {
-    crew_.try_wide_trunk();
-    stop("its checkpoint has not reached one machine, since " + problem);
-  } else if (!problem.empty() && (searches_ < least_searches || now() < *root_at_)) {
-    not_before_ = now() + 1s;
-    stop("its checkpoint has not reached its machines, since " + problem);
-    placement_.prefer(checkpointed_on_, checkpointed_on_.size());
-  } else if (up < roster.entries().size() && now() < *root_at_) {
-    not_before_ = *root_at_;
-    up_when_missed_ = up;
-    stop("machines that are down may have the rest of the checkpoint; " +
-         (is_irreplaceable
-              ? "the job waits until they return, or for `troth forget`"
-              : fmt::format("unless they return within {} s, the job {}",
-                            std::chrono::ceil<std::chrono::seconds>(*root_at_ - now()).count(), outcome)));
-  } else {
-    log_line(fmt::format("job {}: a part of the checkpoint has no copy, so it {}", record_.submission.id,
-                         outcome));
-  }
-  return current_->ending().has_value();
-}
-
 bool Job::check_identities() {
   const Run& run = current_->run();
   if (std::string awaited = current_->await_started(); !awaited.empty()) {
@@ -381,6 +313,12 @@ bool Job::check_identities() {
 
 // The job may yet run out of memory, or get its machines back, so its checkpoint stays until it is overtaken.
 bool Job::spares_checkpoint() {
+  if (record_.submission.driven && record_.checkpoint.attempt == 0 && current_->is_lone()) {
+    // The driver's log has all the calls, and a checkpoint with one copy would make it forget them.
+    const std::optional<Demand> asked = demand();
+    asked ? give_way(asked->reason + unsaved_work) : current_->abandon_cut(current_->tally().epoch);
+    return true;
+  }
   if (!current_->is_on_trial()) return false;
   if (current_->tally().tasks >= record_.checkpoint_effort.tasks) {
     current_->end_trial();

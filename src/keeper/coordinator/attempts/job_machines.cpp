@@ -231,6 +231,7 @@ void Job::order_attempt() {
       mover_ = std::make_unique<PartMover>(
           leadership_, idle_order(),
           PartMover::Charge{others, current_->working(), 1, restarts_.spoilt_moves()});
+      current_->note_asked(mover_->order().boots);
       return publish(order_prefix, mover_->order());
     }
   }
@@ -246,6 +247,8 @@ bool Job::awaits_parts() {
   if (!mover_->advance()) return true;
   PartMover::Charge charge = mover_->charge();
   if (!charge.is_for_young) current_->note_moved_parts(mover_->has_moved_any(), mover_->problem());
+  current_->note_unreadable(charge.is_for_young,
+                            mover_->unreadable(charge.is_for_young ? &Share::young : &Share::committed));
   if (std::exchange(charge.is_for_young, true) || record_.young.cut.attempt == 0) {
     order_attempt();
   } else {
@@ -255,23 +258,42 @@ bool Job::awaits_parts() {
   return true;
 }
 
+void Job::conclude_shelter() {
+  shelter_ = mover_->findings(shelter_);
+  const std::string problem = mover_->problem();
+  if (!problem.empty())
+    log_line(fmt::format("job {}: its checkpoint lacks a copy: {}", record_.submission.id, problem));
+  note_readable_parts();
+  if (!problem.empty() || unread_ != nullptr) {
+    sheltered_version_ = 0;
+    shelters_at_ = now() + shelter_retry;
+  }
+  // The record must name every machine that the account would keep, for the next coordinator's sake.
+  const std::size_t copies = std::min<std::size_t>(leadership_.count_remaining(), 2);
+  if (const Names needed = mover_->needed(copies); std::exchange(checkpointed_on_, needed) != needed) {
+    record_holders(needed);
+    save();
+  }
+}
+
+// The checkpoint has its turn next, whichever cut that now is.
+void Job::conclude_young_shelter() {
+  sheltered_version_ = 0;
+  if (!mover_->is_complete() || mover_->order().young != record_.young.cut) return;
+  record_cut(record_, mover_->order().young, false);
+  shelter_ = {};
+  checkpointed_on_ = mover_->needed(2);
+  record_holders(checkpointed_on_);
+  save();
+}
+
 // A job that does not run keeps two copies of each part on machines that stay, whatever others come and go.
 void Job::shelter_checkpoint() {
   const Roster& roster = leadership_.roster;
   if (mover_) {
     if (!mover_->advance()) return;
-    shelter_ = mover_->findings(shelter_);
-    if (const std::string problem = mover_->problem(); !problem.empty()) {
-      log_line(fmt::format("job {}: its checkpoint lacks a copy: {}", record_.submission.id, problem));
-      sheltered_version_ = 0;
-      shelters_at_ = now() + shelter_retry;
-    }
-    // The record must name every machine that the account would keep, for the next coordinator's sake.
-    const std::size_t copies = std::min<std::size_t>(leadership_.count_remaining(), 2);
-    if (const Names needed = mover_->needed(copies); std::exchange(checkpointed_on_, needed) != needed) {
-      record_holders(needed);
-      save();
-    }
+    has_tried_young_ = mover_->charge().is_for_young;
+    has_tried_young_ ? conclude_young_shelter() : conclude_shelter();
     mover_.reset();
     return leadership_.wake();
   }
@@ -309,8 +331,12 @@ void Job::shelter_checkpoint() {
     targets.push_back(*apart);
   const bool rereads =
       is_unread || !std::ranges::all_of(checkpointed_on_, std::bind_front(&Roster::stays, &roster));
+  // The young cut of a lone attempt may have hours of work, and becomes the checkpoint once it has its
+  // copies.
+  const bool is_for_young = record_.young.cut.attempt != 0 && record_.checkpoint_working == 1 &&
+                            targets.size() > 1 && !has_tried_young_;
   mover_ = std::make_unique<PartMover>(leadership_, idle_order(),
-                                       PartMover::Charge{sources, targets, 2, 0, rereads});
+                                       PartMover::Charge{sources, targets, 2, 0, rereads, is_for_young});
   publish(order_prefix, mover_->order());
 }
 

@@ -36,6 +36,15 @@ std::vector<std::uint32_t> reread_parts(const Caller& caller, const std::string&
   return caller.call(address, "reread_parts", request).at("parts");
 }
 
+std::string find_unreadable(const Run& run, HeldParts Share::*cut) {
+  for (std::size_t position = 0; position < run.order().machines.size(); ++position) {
+    if (const Share* const share = run.share_of(position);
+        share != nullptr && !(share->*cut).unreadable.empty())
+      return fmt::format("on {}, {}", run.order().machines[position], (share->*cut).unreadable);
+  }
+  return "";
+}
+
 PartMover::PartMover(Leadership& leadership, Order order, Charge charge)
     : leadership_(leadership),
       charge_(std::move(charge)),
@@ -73,6 +82,10 @@ std::string PartMover::hear_machines() {
         parts_[part.domain].holders.push_back(name);
         if (std::ranges::count(held.own, part.domain) > 0) parts_[part.domain].saver = name;
       }
+      if (!held.unreadable.empty()) {
+        withholding_.insert(name);
+        problem_ = fmt::format("on {}, {}", name, held.unreadable);
+      }
       if (charge_.rereads && targets_.contains(name) && !held.parts.empty()) reread(name);
     } else if (share != nullptr && share->verdict.trouble != Trouble::none) {
       problem_ = fmt::format("on {}, {}", name, share->verdict.text);
@@ -92,8 +105,9 @@ void PartMover::reread(const std::string& target) {
   const auto conclude = lifetime_.bind([this, target](const std::vector<std::uint32_t>& sound) {
     --readings_;
     for (std::uint32_t part = 0; part < parts_.size(); ++part) {
-      if (std::ranges::count(sound, part) == 0 && std::erase(parts_[part].holders, target) > 0)
-        problem_ = target + " cannot read a part";
+      if (std::ranges::count(sound, part) > 0 || std::erase(parts_[part].holders, target) == 0) continue;
+      withholding_.insert(target);
+      problem_ = target + " cannot read a part";
     }
     leadership_.wake();
   });
@@ -187,6 +201,10 @@ bool PartMover::is_complete() const {
   return std::ranges::all_of(parts_, [this](const Part& part) { return is_placed(part); });
 }
 
+bool PartMover::has_found_all() const {
+  return std::ranges::none_of(parts_, [](const Part& part) { return part.holders.empty(); });
+}
+
 Shelter PartMover::findings(const Shelter& before) const {
   Shelter found{.version = version_, .read_at = charge_.rereads ? began_ : before.read_at};
   for (const Part& part : parts_) found.memory_bytes += part.memory_bytes;
@@ -205,6 +223,7 @@ Names PartMover::needed(std::size_t copies) const {
     });
   }
   const bool complete = !is_short && is_complete();
+  if (!complete) wanted.insert(withholding_.begin(), withholding_.end());
   Names names;
   for (const std::string& name : charge_.sources) {
     if (wanted.erase(name) > 0 || (!complete && !heard_.contains(name))) names.push_back(name);

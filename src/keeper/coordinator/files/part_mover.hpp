@@ -29,6 +29,9 @@ inline constexpr std::chrono::hours shelter_reading_period{6};
                                                       const std::string& job, const Checkpoint& checkpoint,
                                                       Rereading reading = Rereading::all);
 
+// "", or which machine of the run withholds a part of that cut, and why.
+[[nodiscard]] std::string find_unreadable(const Run& run, HeldParts Share::*cut);
+
 class PartMover {
  public:
   struct Charge {
@@ -50,6 +53,11 @@ class PartMover {
   [[nodiscard]] bool advance();
   // "", or why a machine that is up may have a part that the targets still lack.
   [[nodiscard]] std::string problem() const { return is_complete() ? "" : problem_; }
+  // "", or which machine cannot read a part of that cut, and why.
+  [[nodiscard]] std::string unreadable(HeldParts Share::*cut) const { return find_unreadable(run_, cut); }
+  [[nodiscard]] bool is_complete() const;
+  // Whether some machine has each part.
+  [[nodiscard]] bool has_found_all() const;
   [[nodiscard]] bool has_moved_any() const { return has_moved_any_; }
   // The targets that have parts, and the sources that may have one which is not yet on `copies` of those.
   [[nodiscard]] Names needed(std::size_t copies) const;
@@ -75,7 +83,6 @@ class PartMover {
   // Those of the targets that have it, one for each.
   [[nodiscard]] std::multiset<std::string> failure_domains_of(const Part& part) const;
   [[nodiscard]] bool is_placed(const Part& part) const;
-  [[nodiscard]] bool is_complete() const;
 
   Leadership& leadership_;
   const Charge charge_;
@@ -87,8 +94,9 @@ class PartMover {
   Lifetime lifetime_;
   std::vector<Part> parts_;
   std::set<std::string> heard_;
-  std::size_t moves_ = 0;     // under way
-  std::size_t readings_ = 0;  // the same
+  std::set<std::string> withholding_;  // those that may have a part which they cannot read
+  std::size_t moves_ = 0;              // under way
+  std::size_t readings_ = 0;           // the same
   bool has_moved_any_ = false;
   std::string problem_;
 };

@@ -1,0 +1,11 @@
+add_executable(storer storer.cpp)
+target_link_libraries(storer PRIVATE troth::troth)
+set_target_properties(storer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+foreach(suite IN ITEMS WriteError ReadError IndexError)
+  troth_cluster_test(disks_${suite} test_failing_disks.py ${suite}Test)
+endforeach()
+foreach(suite IN ITEMS Room LostPart LoneMachine)
+  troth_cluster_test(last_copies_${suite} -m unittest -v test_last_copies.${suite}Test)
+endforeach()
+troth_cluster_test(last_copies_LoneCoordinator test_lone_coordinator.py)
