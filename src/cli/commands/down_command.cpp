@@ -47,15 +47,19 @@ Names stop_remote_keepers(const ClusterAddress& where) {
   const auto works = [](const Json& machine) { return !machine.value("jobs", Names()).empty(); };
   if (is_sure && std::ranges::any_of(machines, works)) record_spending(client);
   Names running;
+  std::set<std::string> surely_down;
   for (Json& machine : machines) {
-    if (machine.at("state") == "up") running.push_back(machine.at("name"));
+    const std::string name = machine.at("name");
+    if (is_up(machine)) running.push_back(name);
+    // One with a fault is listed as down although it reports.
+    if (is_sure && machine.at("state") == "down" && machine.value("fault", "").empty())
+      surely_down.insert(name);
     machine["state"] = "unknown";  // one that is cut off may still hear us
   }
   const auto failures = client.for_each_machine(
       machines, [](const std::string&, keeper::Connection& keeper) { stop_keeper(keeper); });
   for (const auto& [machine, failure] : failures) remark("troth: {} was not reached: {}\n", machine, failure);
   std::erase_if(running, [&](const std::string& name) { return !failures.contains(name); });
-  if (is_sure) return running;
   std::map<std::string, std::future<bool>> silences;  // by name, or else by address
   std::set<std::string> asked;
   const auto ask = [&](const std::string& name, const std::string& address) {
@@ -64,7 +68,8 @@ Names stop_remote_keepers(const ClusterAddress& where) {
   };
   for (const Json& machine : machines) {
     const std::string name = machine.at("name");
-    if (failures.contains(name) && std::ranges::count(running, name) == 0) ask(name, machine.at("address"));
+    if (failures.contains(name) && !surely_down.contains(name) && std::ranges::count(running, name) == 0)
+      ask(name, machine.at("address"));
   }
   for (const std::string& address : unanswered) ask(address, address);
   for (auto& [name, silence] : silences) {

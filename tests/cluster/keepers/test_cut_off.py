@@ -1,4 +1,4 @@
-"""Commands that reach only the smaller side of a partition."""
+"""Commands that reach only some of the keepers."""
 
 import subprocess
 import threading
@@ -27,6 +27,16 @@ class CutOffTest(test_isolated.IsolatedCase):
         self.split([alone])
         eventually("it gives the others up", lambda: self.there(alone, "status", "--json").stdout.count('"down"') == 2)
         self.assert_down_fails(alone)
+
+    def test_so_it_does_for_one_that_reports_and_takes_no_calls(self) -> None:
+        self.up_apart(3)
+        coordinator = self.status()["coordinator"]
+        deaf = next(name for name in ("m0", "m1") if name != coordinator)
+        rule = "type filter hook input priority 0; tcp flags & (syn | ack) == syn drop;"
+        shell(f"nsenter --net=/run/netns/{deaf} nft table ip deaf {{ chain c {{ {rule} }}; }}")
+        self.submit()
+        eventually("it has a fault", lambda: any(machine["fault"] for machine in self.status()["machines"]))
+        self.assert_down_fails(coordinator)
 
     def test_so_it_does_if_it_reaches_none(self) -> None:
         self.up_apart(2)
