@@ -34,8 +34,8 @@ class CutOffTest(test_isolated.IsolatedCase):
         deaf = next(name for name in ("m0", "m1") if name != coordinator)
         rule = "type filter hook input priority 0; tcp flags & (syn | ack) == syn drop;"
         shell(f"nsenter --net=/run/netns/{deaf} nft table ip deaf {{ chain c {{ {rule} }}; }}")
-        self.submit()
-        eventually("it has a fault", lambda: any(machine["fault"] for machine in self.status()["machines"]))
+        # Its fault shows once it is chosen to keep a job's copy.
+        eventually("it has a fault", lambda: self.submit() and any(each["fault"] for each in self.status()["machines"]))
         self.assert_down_fails(coordinator)
 
     def test_so_it_does_if_it_reaches_none(self) -> None:
