@@ -18,6 +18,10 @@ Users gave `--ignore-text` by habit, since row numbers, names, empty columns and
 **Wrong guesses.** Applying "west" and a leading minus seemed simple. But files headed °W often hold negative numbers already, and `-p` may mean that the load is minus the pressure. Both have two readings.
 Refusing every line with a word for depth refused "Multibeam soundings" above negative numbers, which are heights under any name.
 
-**Left.** One or two unknown words above a load are its name, as `kerrottu sadalla` would be. `input.txt` quotes it.
+**A second round.** A model testing that fix had 35 more files misread. One was new: a GPS log's column of `W` passed as a harmless column. The rest were relatives: `--skip-lines` below the first row, a second header in another order,
+a row of units that displaced a load's header, brackets with no blank before them, and a number before a name. All skipped text is now checked as ignored text is, and only options override a second header.
+It also showed that the header's test for factors, used on titles, refused "UTM zone 10N". Titles now have a narrower one.
+
+**Left.** A table with no header and a column of row numbers needs `--columns`, and so does `N,x,y,z`. One or two unknown words above a load are its name, as `kerrottu sadalla` would be. `input.txt` quotes it.
 
 **Tests.** `tables_test.cpp`, and `bem_advice`, which follows each refusal's options. **Cost.** Some files that passed are now asked about, and each further column takes one more pass over the file.

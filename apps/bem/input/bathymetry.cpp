@@ -127,9 +127,9 @@ Convention Bathymetry::convention(const std::vector<Point>& points) const {
                       : reading_.vertical == Vertical::unstated ? says_depth_ && !is_never_positive
                                                                 : reading_.vertical == Vertical::depth,
           .is_never_positive = is_never_positive,
-          .states_plan = reading_.units.stated(),
-          .states_height = reading_.height_units.stated(),
-          .states_sign = states_sign(),
+          .stated = {reading_.units.stated(), reading_.height_units.stated(), states_sign(), true},
+          .by_option = {said_.units.stated(), said_.height_units.stated(),
+                        said_.vertical != Vertical::unstated, true},
           .is_surface = is_surface()};
 }
 

@@ -163,20 +163,6 @@ void take_names(const Source& source, const Table& table, const Layout& layout, 
   }
 }
 
-// Those of the lines that the user skips above the data which are a header or a row of units.
-std::vector<Line> skipped_headers(const Source& source, const Answers& answers, std::size_t first_row) {
-  std::vector<Line> found;
-  Lines lines(source);
-  for (auto text = lines.next_of_any_kind(); text && lines.number() < first_row;
-       text = lines.next_of_any_kind()) {
-    if (!holds(answers.skipped, lines.number())) continue;
-    const Meaning meaning = words_meaning(*text);
-    if (meaning.axes.size() > 1 || (meaning.axes.empty() && meaning.unknown.empty()))
-      found.push_back({std::string(*text), lines.number()});
-  }
-  return found;
-}
-
 }  // namespace
 
 Coordinates read_coordinates(const Source& source, const Reading& reading, Bathymetry& bathymetry,
@@ -209,13 +195,13 @@ Coordinates read_coordinates(const Source& source, const Reading& reading, Bathy
     if (!table.names().empty()) columns += ' ' + quote(table.names()[layout[axis]]);
   }
   Convention convention = bathymetry.convention(result.points);
-  convention.states_order = result.has_names || !reading.columns.empty();
+  convention.y_first = result.y_first;
+  convention.by_option.order = !reading.columns.empty();
+  convention.stated.order = result.has_names || convention.by_option.order;
+  convention.header_line = result.has_names ? table.header_line() : 0;
   convention.columns_option = columns_option;
-  check_nothing_is_dropped(source, reading.answers, skipped_headers(source, reading.answers, start.line()),
-                           convention);
-  check_text(source, reading.answers, table.titles(), convention, result.has_names ? table.header_line() : 0,
-             result.account);
-  check_further_columns(source, reading.answers, start, convention, !reading.columns.empty(), result.account);
+  check_text(source, reading.answers, table.titles(), convention, result.account);
+  check_further_columns(source, reading.answers, start, convention, result.account);
   return result;
 }
 

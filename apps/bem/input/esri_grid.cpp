@@ -43,8 +43,9 @@ class GridReader {
     read_header();
     read_heights();
     mesh_.account = {fmt::format("an ESRI grid of {} by {}", columns_, rows_)};
-    check_text(source_, *answers_, text_, bathymetry_.convention(mesh_.points), first_header_line_,
-               mesh_.account);
+    Convention convention = bathymetry_.convention(mesh_.points);
+    convention.header_line = first_header_line_;
+    check_text(source_, *answers_, text_, convention, mesh_.account);
     bathymetry_.convert(mesh_, first_header_line_, point_lines_);
     for (std::size_t row = 0; row + 1 < rows_; ++row) {
       for (std::size_t column = 0; column + 1 < columns_; ++column) add_square(row, column);

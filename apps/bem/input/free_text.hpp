@@ -7,35 +7,41 @@
 
 namespace bem {
 
-// How a file's coordinates are read, and which of that its header or an option has stated.
+struct Stated {
+  bool plan = false;
+  bool height = false;
+  bool sign = false;
+  bool order = false;
+};
+
+// How a file's coordinates are read, and who has said so.
 struct Convention {
   Unit plan = metres;
   Unit height = metres;
   bool is_depth = false;
   bool is_never_positive = false;  // Such heights may be called depths.
-  bool states_plan = false;
-  bool states_height = false;
-  bool states_sign = false;
-  bool states_order = true;
+  bool y_first = false;
+  Stated stated;  // By the header or an option.
+  Stated by_option;
+  std::size_t header_line = 0;
   // The option for the order. Those for units and the sign are the surface's alone.
   std::string_view columns_option = "--columns";
   bool is_surface = true;
 
-  [[nodiscard]] bool is_fully_stated() const { return states_plan && states_height && states_sign; }
+  [[nodiscard]] bool is_fully_stated() const { return stated.plan && stated.height && stated.sign; }
 };
 
 // Whether `text` has a factor, or another unit or sign than the convention's.
 bool differs_from(const Convention& convention, std::string_view text);
 
-// Fails if a line names an order, a unit or a sign that would be left to a default, whatever the user
-// ignores.
-void check_nothing_is_dropped(const Source& source, const Answers& answers, std::span<const Line> lines,
-                              const Convention& convention);
+// The lines that the user skips, if they have any letter.
+std::vector<Line> skipped_text(const Source& source, const Answers& answers);
 
-// That, and the text as below. One title passes above `header_line` if the convention is fully stated, and
-// the title does not differ from it.
+// Fails if a line names an order, a unit or a sign that would be left to a default, whatever the user skips
+// or ignores. Only options override a second header. One title passes above the header if the convention is
+// fully stated and the title does not differ from it, and the rest is checked as below.
 void check_text(const Source& source, const Answers& answers, std::span<const Line> lines,
-                const Convention& convention, std::size_t header_line, std::vector<std::string>& account);
+                const Convention& convention, std::vector<std::string>& account);
 
 // Fails unless the user ignores these lines, and then quotes them in `account`.
 void check_text(const Source& source, const Answers& answers, std::span<const Line> lines,

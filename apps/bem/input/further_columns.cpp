@@ -41,28 +41,57 @@ bool holds_only_labels(const Table& table, std::size_t column, const Convention&
          (contents.is_constant && (name == "band" || name == "spatial_ref"));  // as xarray writes a raster
 }
 
+// Whether every cell passes `is_of_kind`, and some `is_odd`.
+bool holds_an_odd_one(Table rows, std::size_t column, const auto& is_of_kind, const auto& is_odd) {
+  bool found = false;
+  for (std::string_view last; rows.next_row(); last = rows.field(column)) {
+    const std::string_view cell = rows.field(column);
+    if (cell == last || means_no_data(cell)) continue;
+    if (!is_of_kind(cell)) return false;
+    found = found || is_odd(cell);
+  }
+  return found;
+}
+
+bool holds_other_unit(const Table& table, std::size_t column, const Convention& convention) {
+  return holds_an_odd_one(
+      table, column, [](std::string_view cell) { return parse_unit(cell).has_value(); },
+      [&](std::string_view cell) { return differs_from(convention, cell); });
+}
+
+bool holds_west_or_south(const Table& table, std::size_t column) {
+  const auto among = [](std::string_view words) {
+    return [words](std::string_view cell) {
+      return words.find(' ' + lower_case(cell) + ' ') != std::string_view::npos;
+    };
+  };
+  return holds_an_odd_one(table, column, among(" n s e w north south east west "), among(" s w south west "));
+}
+
 }  // namespace
 
 void check_further_columns(const Source& source, const Answers& answers, const Table& table,
-                           const Convention& convention, bool are_named, std::vector<std::string>& account) {
+                           const Convention& convention, std::vector<std::string>& account) {
   const std::vector<std::size_t>& layout = table.used();
   const std::string option =
       fmt::format("{} {},{},{}", convention.columns_option, layout[0] + 1, layout[1] + 1, layout[2] + 1);
   for (std::size_t column = 0; column < table.names().size(); ++column) {
     if (std::ranges::count(layout, column) != 0) continue;
     const std::string& name = table.names()[column];
+    if (holds_west_or_south(table, column)) {
+      source.fail(table.header_line(),
+                  "the column {} has hemispheres, and no sign is applied; give the coordinates their signs, "
+                  "and remove it",
+                  quote(name));
+    }
     const auto is_harmless = [&] {
-      const std::string_view cell = table.field(column);
-      const Meaning meaning = words_meaning(cell);
-      const bool cell_differs = !table.is_numeric(column) && meaning.unknown.empty() &&
-                                !means_no_data(cell) && !meaning.units.empty() &&
-                                differs_from(convention, cell);
-      return !differs_from(convention, name) && !cell_differs &&
+      return !differs_from(convention, name) && !holds_other_unit(table, column, convention) &&
              ((convention.is_fully_stated() && !name.empty()) ||
               holds_only_labels(table, column, convention));
     };
     check_further_column(source, answers, {name, table.header_line()},
-                         are_named || answers.ignores_text || is_harmless(), option, account);
+                         convention.by_option.order || answers.ignores_text || is_harmless(), option,
+                         account);
   }
 }
 

@@ -9,6 +9,6 @@ namespace bem {
 // Fails for one that might change what the coordinates mean, unless the user has named the columns or ignores
 // the file's text. Lists each in `account`. `table` is before its first row.
 void check_further_columns(const Source& source, const Answers& answers, const Table& table,
-                           const Convention& convention, bool are_named, std::vector<std::string>& account);
+                           const Convention& convention, std::vector<std::string>& account);
 
 }  // namespace bem

@@ -71,13 +71,9 @@ class GmshReader {
                                  repeated_, walls_, quadrangles_)};
     // A mesh has one unit, and no option for a sign.
     const Unit& unit = units.stated() ? units : metres;
+    const Stated stated{units.stated(), true, true, true};
     check_text(source_, *answers_, text_,
-               {.plan = unit,
-                .height = unit,
-                .states_plan = units.stated(),
-                .states_height = true,
-                .states_sign = true},
-               0, mesh_.account);
+               {.plan = unit, .height = unit, .stated = stated, .by_option = stated}, mesh_.account);
     check_triangles(source_, mesh_, triangle_lines_);
     return std::move(mesh_);
   }

@@ -82,11 +82,25 @@ void mark_pairs(const Source& source, const Table& table, std::vector<Column>& c
   }
 }
 
+// Such a name is a load's too, so its numbers decide.
+bool numbers_the_rows(Table rows) {
+  if (rows.names().empty() || rows.columns() < 2 ||
+      !is_one_of(lower_case(rows.names()[0]),
+                 {"n", "i", "j", "k", "fid", "oid", "objectid", "station", "seq", "pt"}))
+    return false;
+  double next = rows.field(0) == "0" ? 0 : 1;
+  while (rows.next_row()) {
+    if (rows.dialect().real(rows.field(0)) != next++) return false;
+  }
+  return true;
+}
+
 std::vector<Column> classify_header(const Source& source, const Table& table) {
   const std::vector<std::string>& names = table.names();
   std::vector<Column> columns(table.columns());
   std::ranges::transform(names, columns.begin(), classify);
   if (columns.size() == 1 && columns[0].role == Role::label) columns[0].role = Role::value;
+  if (numbers_the_rows(table)) columns[0].role = Role::label;
   mark_pairs(source, table, columns);
   const auto position = [&](int axis) {
     return std::ranges::find_if(names, [&](const std::string& name) {

@@ -5,8 +5,10 @@
 
 namespace bem {
 
-// Whether it is one word, beside a part, a number and a unit that has no prefix.
-bool is_plain_name(std::string_view name);
+// Whether it has only so many words, beside a part, a number and a unit that has no prefix.
+bool is_plain_name(std::string_view name, std::size_t most_words);
+
+bool names_a_sign(std::string_view text);
 
 // Fails for a sign or a factor, and for two parts whose units differ. Other words than a name's fail unless
 // the user passes them over.

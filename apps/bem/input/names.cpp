@@ -90,6 +90,7 @@ std::vector<std::string> phrases_of(std::string_view text) {
            {" intl ft ", " ft "},
            {" deg e ", " deg east "},
            {" deg n ", " deg north "},
+           {" deg c ", " celsius "},
            {" negative west ", " east "},
            {" west negative ", " east "},
            {" positive east ", " east "},
@@ -190,8 +191,12 @@ std::string factor_in(const std::string& text) {
       R"(\+ *[0-9]|[ (\[]- ?[0-9][0-9.]* *([a-z]+ *)?([)\]]|$)|(above|below|from)[ _](the )?(sea[ _]?)?(bed|floor|bottom))",
       std::regex::icase);
   static const std::regex multiple(R"((?:[(\[]|\b(?:in|of) ) *[0-9][0-9.,]* *([a-z]+))", std::regex::icase);
+  // A number before the name, and a minus that joins no two words.
+  static const std::regex stray(R"(^ *[0-9.]+ *[a-z]|[(\[_] *-(?!ve)|-[ )\]]*$|- *[)\]]|×|÷)",
+                                std::regex::icase);
+  const std::string spelt = with_minus_as_word(text);
   std::smatch match;
-  if (std::regex_search(text, match, scaled) ||
+  if (std::regex_search(text, match, scaled) || std::regex_search(spelt, match, stray) ||
       (std::regex_search(text, match, multiple) && find_unit(lower_case(match.str(1))) != nullptr))
     return std::string(trim(match.str()));
   return "";
@@ -207,8 +212,11 @@ Meaning meaning_of(std::string_view text) {
 Meaning words_meaning(std::string_view text) {
   Meaning meaning;
   std::vector<std::string> words = phrases_of(text);
-  if (!words.empty() && (words[0] == "e" || words[0] == "n"))
-    words[0] = words[0] == "e" ? "easting" : "northing";
+  // Later in a name, a lone N is a hemisphere.
+  const bool has_both = std::ranges::count(words, "e") != 0 && std::ranges::count(words, "n") != 0;
+  for (std::string& word : std::span(words).first(has_both || words.empty() ? words.size() : 1)) {
+    if (word == "e" || word == "n") word = word == "e" ? "easting" : "northing";
+  }
   std::string previous;
   for (const std::string& word : words) {
     const auto* const axis =
@@ -231,9 +239,10 @@ Meaning words_meaning(std::string_view text) {
                           word.starts_with("altitude") || word == "alt" || word.starts_with("topo");
     meaning.says_negative = meaning.says_negative || is_among(" negative negated minus ", word);
     meaning.says_scaled = meaning.says_scaled || is_among(" scale scaled factor multiplier ", word);
-    // After a number it is the hemisphere of a zone.
+    // As in "UTM 33 S".
+    const bool is_hemisphere = word[0] == 's' && parse_number(previous).value_or(99) <= 60;
     meaning.says_west_or_south =
-        meaning.says_west_or_south || (is_among(west_or_south, word) && !parse_number(previous));
+        meaning.says_west_or_south || (is_among(west_or_south, word) && !is_hemisphere);
     previous = word;
   }
   meaning.may_say_inches = may_say_inches(text, words, meaning);

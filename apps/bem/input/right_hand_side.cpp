@@ -84,15 +84,20 @@ void drop_text_columns(const Source& source, const Answers& answers, const Table
     const std::string& name = table.names()[load.real];
     const bool names_rows = !repeats && !has_numbers_before(table, load.real);
     check_further_column(source, answers, {name, table.header_line()},
-                         (is_empty || names_rows) && is_plain_name(name), "", account);
+                         (is_empty || names_rows) && is_plain_name(name, 2), "", account);
     return true;
   });
 }
 
-// A header that does not fit its columns must not pass as text, or two parts would be two loads.
-void refuse_dropped_header(const Source& source, const Table& table) {
-  for (const Line& line : table.titles()) {
-    if (!names_a_part(line.text)) continue;
+// A header that does not fit its columns must not pass as text, or a sign or an imaginary part would be lost.
+void refuse_dropped_header(const Source& source, std::span<const Line> lines, bool may_lack_parts) {
+  for (const Line& line : lines) {
+    if (names_a_sign(line.text)) {
+      source.fail(line.number,
+                  "{} is not read, and may state a sign; convert the numbers if it does, and remove it",
+                  quote(line.text, 200));
+    }
+    if (!may_lack_parts || !names_a_part(line.text)) continue;
     source.fail(
         line.number,
         "{} is not read, and names the parts of a load; give each column one name, or say what each is "
@@ -133,11 +138,12 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
         return std::ranges::any_of(
             names, [](const std::string& name) { return !name.empty() && names_a_column(name); });
       },
-      [](Names names) { return std::ranges::all_of(names, is_plain_name); });
+      [](Names names) {
+        return std::ranges::all_of(names, [](const std::string& name) { return is_plain_name(name, 1); });
+      });
   std::vector<LoadColumns> loads = find_loads(source, table, mesh, roles);
   std::vector<std::string> unread;
   if (roles.empty() && !table.names().empty()) drop_text_columns(source, answers, table, mesh, loads, unread);
-  if (roles.empty() && table.names().empty() && table.columns() > 1) refuse_dropped_header(source, table);
   check_load_names(source, table, loads, answers.ignores_text);
   if (loads.empty())
     source.fail(table.header_line(), "no column is a right-hand side; say what each is with --rhs-columns");
@@ -201,6 +207,9 @@ Columns read_csv(const Source& source, const Mesh& mesh, const std::vector<std::
     });
   }
   if (roles.empty()) refuse_row_numbers(source, table, mesh, result, loads);
+  const bool may_lack_parts = roles.empty() && loads.size() > 1 && !result.is_complex;
+  refuse_dropped_header(source, table.titles(), may_lack_parts);
+  refuse_dropped_header(source, skipped_text(source, answers), may_lack_parts);
   check_text(source, answers, table.titles(), result.unread);
   return result;
 }

@@ -18,7 +18,7 @@ constexpr std::size_t longest_header = 10'000;
 bool is_unit_row_field(std::string_view field) {
   const std::vector<std::string> words = words_of(field);
   return words.empty() || field.front() == '(' || field.front() == '[' || words[0] == "pa" ||
-         (meaning_of(words[0]).axes.empty() && !meaning_of(field).units.empty());
+         words[0] == "v" || (meaning_of(words[0]).axes.empty() && !meaning_of(field).units.empty());
 }
 
 // Three numbers in a row, with any separators and units.

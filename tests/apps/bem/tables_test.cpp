@@ -65,6 +65,30 @@ TEST(Tables, AHeaderThatDoesNotFitIsNeverPassedOver) {
             points(survey(full_header)));
 }
 
+TEST(Tables, NoOptionForTextDropsWhatALineNames) {
+  const auto skipping = [](std::size_t line) { return Reading{.answers = {.skipped = {{line, line}}}}; };
+  EXPECT_THAT(verdict(survey("# Depths in feet"), skipping(1)), HasSubstr("names columns"));
+  EXPECT_THAT(verdict(survey("x,y,z") + "All heights in feet", skipping(6)), HasSubstr("names columns"));
+  EXPECT_THAT(verdict(survey(full_header) + "x (m),y (m),depth (ft)\n5,5,5", skipping(6)),
+              HasSubstr("names columns"));
+  EXPECT_EQ(verdict(survey(full_header) + full_header + "\n5,5,5", skipping(6)), "read");
+  for (const char* head : {"Northing (m),Easting (m),Depth (m)\nX (m),Y (m),Depth (m)", "Bay\nN, E, H, note"})
+    EXPECT_THAT(verdict(survey(head), ignoring), HasSubstr("--columns")) << head;
+  EXPECT_THAT(verdict(survey("Depth in feet, grid in metres\nx (ft),y (ft),Depth (m)")),
+              HasSubstr("is not read"));
+}
+
+TEST(Tables, NoOptionDropsWestFromATitleOrAColumn) {
+  const Reading all{degrees, metres, Vertical::depth, {"1", "2", "3"}, {}, ignoring.answers};
+  const std::string row = "0.{0}1,0.{1}1,{2}";
+  EXPECT_THAT(verdict(survey("lon,lat,z,E/W", row + ",W"), all), HasSubstr("hemispheres"));
+  EXPECT_EQ(verdict(survey("lon,lat,z,E/W", row + ",E"), all), "read");
+  for (const char* head :
+       {"Longitude positive west\nlon,lat,z", "Lon WGS84 (W),lat,z", "Lon West Lat North Water Depth"})
+    EXPECT_THAT(verdict(survey(head, row), all), HasSubstr("the other way")) << head;
+  EXPECT_EQ(verdict(survey("West Bay\nlon,lat,z", row), all), "read");
+}
+
 TEST(Tables, BracketsAndRulesDoNotHideAHeader) {
   EXPECT_EQ(points(survey("Harbour\nEasting,Northing,Depth (m, MSL)"), ignoring),
             points(survey(full_header)));
@@ -86,6 +110,8 @@ TEST(Tables, NoOptionDropsTheSignOfXOrY) {
     EXPECT_THAT(verdict(survey(head), all), HasSubstr("may count the other way")) << head;
   for (const char* head : {"x (negative west),y (positive north),z", "x (UTM 33 S),y (WGS-84),z"})
     EXPECT_EQ(verdict(survey(head), all), "read") << head;
+  for (const std::string name : {"0.1 z", "2z", "z (-)", "z_-m", "z (m-)"})
+    EXPECT_THAT(verdict(survey("x,y," + name)), HasSubstr("is not understood")) << name;
   EXPECT_THAT(verdict(survey("x (Ouest),y,z"), {metres}), HasSubstr("\"ouest\""));
   EXPECT_THAT(verdict(survey("x,y,Elevation (m + 50)")), HasSubstr("\"+ 5\""));
 }
@@ -114,7 +140,8 @@ TEST(Tables, ColumnsThatSayNothingNeedNoOption) {
 TEST(Tables, UnderAFullHeaderATitleOrColumnPassesUnlessItsWordsDiffer) {
   const std::vector<Point> wanted = points(survey(full_header));
   for (const std::string text :
-       {"Description", "time", "St Mary's Bay 14/10/2026", "Depths in metres", "== Leg 2 =="}) {
+       {"Description", "time", "St Mary's Bay 14/10/2026", "Depths in metres", "== Leg 2 ==", "UTM zone 10N",
+        "Survey 10 May 2019/20", "Temperature (°C)", "Quality (1-10)"}) {
     EXPECT_EQ(points(survey(text + '\n' + full_header)), wanted) << text;
     if (text.starts_with("Depths")) continue;
     const Mesh mesh = read_mesh({"in", survey(full_header + ',' + text, "{0},{1},{2},calm")}, {});
@@ -152,8 +179,10 @@ TEST(Tables, TextAfterAGridsMarkerIsNoWord) {
 }
 
 TEST(Loads, APlainNameNeedsNoOption) {
-  for (const char* file : {"# p\n7\n8\n", "Incident pressure (Pa)\n7\n8\n", "load_100\n7\n8\n",
-                           "station,p\nA,7\nB,8\n", "p,notes\n7,\n8,\n", "p at 50 Hz\n7\n8\n"})
+  for (const char* file :
+       {"# p\n7\n8\n", "Incident pressure (Pa)\n7\n8\n", "load_100\n7\n8\n", "station,p\nA,7\nB,8\n",
+        "p,notes\n7,\n8,\n", "p at 50 Hz\n7\n8\n", "n,p\n1,7.0\n2,8.0\n", "station name,p\nA,7\nB,8\n",
+        "p [-]\n7\n8\n", "Case 1 - 50Hz\n7\n8\n", "src_x1\n7\n8\n"})
     EXPECT_THAT(loads(file).values, ElementsAre(7.0, 8.0)) << file;
   for (const char* file :
        {"# load1,load2\n7,1.5\n8,2.5\n", "# load1 load2\n7 1.5\n8 2.5\n", "x9,x10\n7,1.5\n8,2.5\n"})
@@ -162,9 +191,9 @@ TEST(Loads, APlainNameNeedsNoOption) {
 }
 
 TEST(Loads, OtherWordsAboveThemAreQuoted) {
-  for (const std::string text :
-       {"scale factor 0.01", "Arvot on kerrottu sadalla", "signs are reversed", "p (kPa)", "p_mV",
-        "rows run from the last point to the first", "p (Torr)"}) {
+  for (const std::string text : {"scale factor 0.01", "Arvot on kerrottu sadalla", "signs are reversed",
+                                 "p (kPa)", "p_mV", "rows run from the last point to the first", "p (Torr)",
+                                 "p(mmHg)", "p millibar", "p_fathoms", "0.01p", "100x p", "p÷100"}) {
     for (const std::string mark : {"# ", ""})
       EXPECT_THAT(verdict_of([&] { loads(mark + text + "\n7\n8\n"); }), HasSubstr(text)) << mark;
   }
@@ -173,13 +202,19 @@ TEST(Loads, OtherWordsAboveThemAreQuoted) {
 TEST(Loads, NoOptionDropsASignOrAFactor) {
   for (const std::string head :
        {"Re(p),-Im(p)", "Re(p) [kPa],Im(p) [Pa]", "Re(p)*100,Im(p)*100", "Re(p),Im(-p)", "Re(p),Im(conj p)",
-        "Values times 100, sign reversed", "p/1000,q", "p_x100,q"}) {
+        "Values times 100, sign reversed", "p/1000,q", "p_x100,q", "p x100,q x100", "Re(p),100 Im(p)",
+        "Re(p)[Pa],Im(p)[mmHg]", "# -p,-q", "Re(p),-Im(p),note", "Re(p),-Im(p)\nkPa,kPa"}) {
     for (const std::vector<std::string>& roles : {std::vector<std::string>{}, {"re", "im"}}) {
       EXPECT_THAT(verdict_of([&] { loads(head + "\n7,1.5\n8,2.5\n", roles, ignoring.answers); }),
                   HasSubstr("line 1: "))
           << head;
     }
   }
+  EXPECT_EQ(loads("Re(p),Im(p)\nV,V\n7,1.5\n8,2.5\n").count, 1);
+  EXPECT_THAT(verdict_of([] {
+                loads("Re(p),Im(p)\n7,1.5\n8,2.5\n", {}, {.skipped = {{1, 1}}});
+              }),
+              HasSubstr("--rhs-columns"));
   EXPECT_THAT(verdict_of([] { loads("real part imaginary part\n7 1.5\n8 2.5\n", {}, ignoring.answers); }),
               HasSubstr("--rhs-columns"));
 }
