@@ -66,12 +66,22 @@ bool holds_anothers(const fs::path& folder) {
   return false;
 }
 
+bool lies_in_private_folder(const fs::path& folder) {
+  for (fs::path here = fs::canonical(folder); here.has_relative_path();) {
+    here = here.parent_path();
+    const struct stat state = state_of(here, ::stat);
+    if (is_trusted(state.st_uid) && (state.st_mode & (S_IXGRP | S_IXOTH)) == 0) return true;
+  }
+  return false;
+}
+
 // A keeper obeys the files in its folder, so others may not even add to it. A folder that is sticky, or in
 // which colleagues work, is meant to be shared, and its mode is left alone.
 void keep_from_others(const fs::path& folder) {
   const struct stat state = state_of(folder, ::stat);
   if ((state.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
   if (state.st_uid != ::geteuid() || (state.st_mode & S_ISVTX) != 0 || holds_anothers(folder)) {
+    if (lies_in_private_folder(folder)) return;
     throw std::runtime_error(fmt::format(
         "other accounts can add files to {}; name a new folder in it, such as {}, or run chmod go-w on it",
         folder.string(), (folder / "troth").string()));

@@ -63,3 +63,9 @@ class OpenFolderTest(ClusterTest):
             self.assertEqual(self.dir.stat().st_mode & 0o7777, mode)
         self.dir /= "troth"
         self.up()
+
+    def test_an_open_folder_will_do_inside_a_private_one(self) -> None:
+        self.dir.mkdir(parents=True)
+        self.dir.chmod(0o1777)
+        self.above.chmod(0o700)
+        self.up()
