@@ -14,7 +14,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX} AND NOT CMAKE_TOOLCHA
   endif()
 endif()
 
-project(troth VERSION 0.4.0 LANGUAGES CXX DESCRIPTION "A cluster runtime for tiny tasks joined by set-once promises")
+project(troth VERSION 0.5.0 LANGUAGES CXX DESCRIPTION "A cluster runtime for tiny tasks joined by set-once promises")
 
 include(cmake/settings.cmake)
 include(cmake/batches.cmake)

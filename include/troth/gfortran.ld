@@ -12,4 +12,4 @@ EXTERN(
   _gfortran_set_args _gfortran_get_command_argument_i4 _gfortran_set_convert _gfortran_set_fpe
   _gfortran_irand _gfortran_random_r8 _gfortran_random_init
 )
-GROUP(-l:libgfortran.a -l:libquadmath.a)
+GROUP(libgfortran.a libquadmath.a)

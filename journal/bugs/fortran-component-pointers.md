@@ -9,4 +9,6 @@ The layout is that of gfortran and flang. Another compiler's is refused by name,
 
 A wrong guess: that the descriptor would also tell an empty expression from an assumed-size array. `pack(x, mask)` with no elements has the very bounds of `a(0:*)`, so both stay refused, now with advice.
 
+**Left.** A model testing the fix took a section of such a pointer inside a procedure. gfortran 12 and 16 then compute a wrong base address, for plain Fortran too, so the descriptor is that of other, valid elements. The manual says so.
+
 **Test.** `test_arrays_of_components_are_read_and_written_in_place` in tests/programs/fortran, with gfortran 12 and 16. **Cost.** `troth_call` allocates one small array.

@@ -14,4 +14,6 @@ It was a stated condition, until a model ruling on the admitted bugs showed eigh
 **Fix.** Before `run`, a `read` of more than one byte of the input by anything but `std::cin`, or the closing of another stream that has read it, makes `standard_input()` an error that says so. The true rest cannot be known. Only programs that link `standard_input` are watched.
 
 **Test.** `test_a_reader_that_may_have_read_ahead_leaves_no_rest`. **Cost.** A `main` that reads a header with `read` must use `fread`. In a watched `main`, each `read` takes two `fstat`s more.
-**Left.** `readv`, `recv` and a fortified `read` are not seen. No buffered reader that we know uses them.
+**A wrong guess** was that `std::cin`'s reads could be told by their return address. A model testing the fix read through a `stdio_filebuf`, which shares it, and through a fortified `read`. `std::cin` now gets a buffer that says when it reads.
+
+**Left.** `readv` and `recv` are not seen. A `main` that opens the input's own file by name is refused too, since that looks like `/dev/stdin`.

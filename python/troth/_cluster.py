@@ -4,7 +4,6 @@ import _thread
 import atexit
 import collections
 import concurrent.futures
-import contextlib
 import multiprocessing
 import os
 import shutil
@@ -17,8 +16,9 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from ._errors import Closed, Refused, UsageError
+from ._errors import Closed, UsageError
 from ._job import Job, Watcher
+from ._map import Results, cancel_unfinished
 from ._result import Result
 from ._session import Link, Session, find_command
 from ._solver import solvers_of
@@ -161,10 +161,9 @@ class Cluster:
             words += [files.word_for(position, argument) for position, argument in enumerate(arguments, 1)]
             if any("\0" in each for each in [*words, *map(word, inputs)]):
                 raise UsageError("arguments, variables and names cannot hold a null character")
-            is_new = id is None or not self._has_job(id)
             job = self._watch(self._link.call("submit", words=words, inputs=files.named))
-        if is_new:
-            self._link.created.add(job.id)
+        if id is None:
+            self._link.private.add(job.id)
         self._unfinished.add(job)
         job.add_done_callback(lambda _: self._unfinished.discard(job))
         return job
@@ -180,23 +179,13 @@ class Cluster:
         first: Sequence[Argument] = [program] if isinstance(program, (str, os.PathLike)) else program
         keywords = {name: list(value) if isinstance(value, Iterator) else value for name, value in keywords.items()}
         jobs: collections.deque[Job] = collections.deque()
-
-        def results() -> Iterator[Any]:
-            try:
-                for rest in zip(*iterables):
-                    jobs.append(self.submit(word(first[0]), *first[1:], *rest, **keywords))
-                yield None  # a generator that has not begun would run no `finally`
-                while jobs:
-                    yield jobs[0].result(None if deadline is None else deadline - time.monotonic())
-                    jobs.popleft()
-            finally:
-                for job in reversed(jobs):
-                    if not job.done():
-                        job.cancel()
-
-        begun = results()
-        next(begun)
-        return begun
+        try:
+            for rest in zip(*iterables):
+                jobs.append(self.submit(word(first[0]), *first[1:], *rest, **keywords))
+        except BaseException:
+            cancel_unfinished(jobs)
+            raise
+        return Results(jobs, deadline)
 
     def job(self, id: str) -> Job:
         """A job that was submitted earlier, by anyone."""
@@ -210,11 +199,11 @@ class Cluster:
         """Waits for the jobs that were submitted here, and stops the cluster if it was started here.
 
         The futures of jobs that have not ended by then raise `Closed`. An open `Solver` is cancelled if its job
-        was made here.
+        was made here, with no `id`.
         """
         self._is_closing = True
         jobs = [] if self._link.is_inherited() else list(self._unfinished.copy())
-        others = self._link.serving - self._link.created
+        others = self._link.serving - self._link.private
         jobs = [job for job in jobs if job.id not in others]
         try:
             self._leave_solvers()
@@ -233,11 +222,6 @@ class Cluster:
 
     def __exit__(self, kind: type[BaseException] | None, *details: object) -> None:
         self.shutdown(wait=kind is None)
-
-    def _has_job(self, id: str) -> bool:
-        with contextlib.suppress(Refused, UsageError):
-            return bool(self._link.call("find", job=word(id)))
-        return False
 
     def _watch(self, report: dict[str, Any]) -> Job:
         job = Job(self._link, report)

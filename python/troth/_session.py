@@ -159,7 +159,7 @@ class Link:
         self.folder = folder
         # What has been saved, by job and path: an emitted file's letter, or None for a file of the result.
         self.saved: dict[tuple[str, Path], dict[str, Any] | None] = {}
-        self.created: set[str] = set()  # the jobs that were made through it
+        self.private: set[str] = set()  # the jobs that were made through it, with no id for others to use
         self.serving: set[str] = set()  # the jobs of its solvers, which do not end by themselves
         self.unsaved: set[str] = set()  # the jobs whose results the program has not saved
         self._command = command

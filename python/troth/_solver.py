@@ -103,18 +103,19 @@ class Solver:
         self._leave()
 
     def _leave(self, ends_job: bool = False) -> None:
-        """A client that has only attached leaves the job to the others."""
+        """A job that others have made, or may know by its id, is left to them."""
         open_solvers.pop(self, None)
-        if ends_job or self.job.id in self.job._link.created:
+        if ends_job or self.job.id in self.job._link.private:
             with contextlib.suppress(Error):
                 self.job.cancel()
 
     def _apply(self, verb: int, operand: "ArrayLike") -> "NDArray[Any]":
         import numpy
 
-        if has_masked_entries(operand):
+        converted = numpy.asanyarray(operand)
+        if has_masked_entries(operand) or has_masked_entries(converted):
             raise ValueError("the array has masked entries; fill them first")
-        given = numpy.asarray(operand)
+        given = numpy.asarray(converted)
         if given.ndim not in (1, 2) or len(given) != self.shape[0] or given.size == 0:
             raise ValueError(f"an array of shape {given.shape} does not fit a matrix of shape {self.shape}")
         columns = given.reshape(len(given), -1)

@@ -2,6 +2,7 @@
 
 import numbers
 import os
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeAlias, Union
 
@@ -49,7 +50,7 @@ def has_masked_entries(content: object) -> bool:
     """In an array, or in the rows of a list."""
     import numpy
 
-    if isinstance(content, (list, tuple)):
+    if isinstance(content, Sequence) and not isinstance(content, (str, bytes, memoryview)):
         return any(map(has_masked_entries, content))
     # The mask of an array of records has fields too, and so no `any`.
     return isinstance(content, numpy.ma.MaskedArray) and b"\1" in content.mask.tobytes()

@@ -158,10 +158,11 @@ struct Launch {
   std::uint32_t domain = 0;   // this process's index in `domains`
   std::vector<Domain> domains;
   int control_fd = -1;
-  int listener_fd = -1;            // bound to this domain's address and listening
-  std::uint64_t memory_bytes = 0;  // this domain's budget
-  std::uint64_t share_bytes = 0;   // of its machine's memory, for the heap and any files in memory
-  bool crowded = false;            // the host has more workers than cores, so idle ones must not spin
+  std::uint64_t control_inode = 0;  // a script may have closed it, and the program used its number again
+  int listener_fd = -1;             // bound to this domain's address and listening
+  std::uint64_t memory_bytes = 0;   // this domain's budget
+  std::uint64_t share_bytes = 0;    // of its machine's memory, for the heap and any files in memory
+  bool crowded = false;             // the host has more workers than cores, so idle ones must not spin
   std::map<std::string, std::string> inputs;              // name at submission to local path
   std::map<std::string, InputChecksums> input_checksums;  // by local path
   std::map<std::string, PlacedInput> placed_inputs;       // by name
@@ -181,10 +182,11 @@ struct Launch {
   std::string messages_dir{};        // only in a direct run
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Launch, job, attempt, key, domain, domains, control_fd,
-                                                listener_fd, memory_bytes, share_bytes, crowded, inputs,
-                                                input_checksums, placed_inputs, input_socket, result_dir,
-                                                segment_line, log_dir, trace_bytes, checkpoint_dir, restore,
-                                                protocol, is_trunk, inherits_groups, job_width, bundles)
+                                                control_inode, listener_fd, memory_bytes, share_bytes,
+                                                crowded, inputs, input_checksums, placed_inputs, input_socket,
+                                                result_dir, segment_line, log_dir, trace_bytes,
+                                                checkpoint_dir, restore, protocol, is_trunk, inherits_groups,
+                                                job_width, bundles)
 
 // Version 1 had no header, and one event of Chrome's format on each line.
 inline constexpr int trace_version = 3;

@@ -8,10 +8,10 @@
 
 namespace troth::launch {
 
-inline constexpr int protocol = 6;
+inline constexpr int protocol = 7;
 
 // The runtime puts this into every program, so that a client need not run one to know its protocol.
-inline constexpr const char* protocol_mark = "Troth's protocol number 6,";
+inline constexpr const char* protocol_mark = "Troth's protocol number 7,";
 static_assert(std::string_view(protocol_mark).end()[-2] == '0' + protocol);
 
 }  // namespace troth::launch

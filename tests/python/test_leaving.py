@@ -1,9 +1,10 @@
 """What a client's values arrive as, and what it leaves behind; see run_installed.py."""
 
+import collections
 import enum
 
 import numpy as np
-from harness import SCRIPTED_NODE
+from harness import SCRIPTED_NODE, eventually
 from test_client import ECHO, ClientTest
 
 import troth
@@ -40,6 +41,9 @@ class LeavingTest(ClientTest):
         self.assertRaises(TypeError, cluster.map, command, [self.release_file, None], options=options)
         cluster.map(command, [self.release_file], options=options).close()
         self.assertEqual([job["state"] for job in cluster.status()["jobs"]], ["cancelled"] * 3)
+        cluster.map([ECHO, "variable"], ["A", "B"])
+        eventually("a map that nobody keeps is done",
+                   lambda: [job["state"] for job in cluster.status()["jobs"]].count("done") == 2)
 
     def test_a_client_that_has_only_attached_leaves_the_solver_to_the_others(self):
         owner = self.cluster()
@@ -52,4 +56,6 @@ class LeavingTest(ClientTest):
                 np.testing.assert_array_equal(attach(guest).solve(load), wanted)
             np.testing.assert_array_equal(lu.solve(load), wanted)
         rows = np.ma.masked_equal(np.r_[np.ones((len(load) - 1, 2)), [[-9999, 1]]], -9999)
-        self.assertRaisesRegex(ValueError, "masked", lu.solve, list(rows))
+        variable = type("Variable", (), {"__array__": lambda _: rows})()
+        for operand in (list(rows), collections.deque(rows), variable):
+            self.assertRaisesRegex(ValueError, "masked", lu.solve, operand)

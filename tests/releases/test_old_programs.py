@@ -34,7 +34,7 @@ class OldProgramTest(ReleasesTest):
 
     def test_no_releases_program_is_accepted(self) -> None:
         self.up()
-        for release in ("0.2.0", "e7665cb", "4e8ca06", "180993d5", "6777516b"):
+        for release in ("0.2.0", "e7665cb", "4e8ca06", "180993d5", "6777516b", "7705ebcd"):
             program = self.program_of(release)
             self.assert_refused(f"{program.name} {ADVICE}", "submit", "--dir", self.dir, "--", program, "say", "hi")
         self.assert_refused(ADVICE, "run", "--", program, "say", "hi")

@@ -164,6 +164,15 @@ class ReleasesTest(ReleaseCase):
     def test_6777516b_with_its_catalog_in_etcd(self) -> None:
         self.assert_opens(HERE / "6777516b/3.tar.xz")
 
+    def test_7705ebcd_with_its_catalog_in_a_file(self) -> None:
+        self.assert_opens(HERE / "7705ebcd/1.tar.xz")
+
+    def test_7705ebcd_with_a_mirrored_catalog(self) -> None:
+        self.assert_opens(HERE / "7705ebcd/2.tar.xz")
+
+    def test_7705ebcd_with_its_catalog_in_etcd(self) -> None:
+        self.assert_opens(HERE / "7705ebcd/3.tar.xz")
+
     def assert_has_talked(self, job: str, mebibytes: int) -> None:
         out = self.scratch / "out"
         self.assertEqual(self.troth("result", job, "--out", out), "first second \n")
@@ -180,6 +189,9 @@ class ReleasesTest(ReleaseCase):
 
     def test_6777516b_with_mail_segments_variables_and_groups(self) -> None:
         self.assert_later_jobs_open(HERE / "6777516b/later.tar.xz")
+
+    def test_7705ebcd_with_mail_segments_variables_and_groups(self) -> None:
+        self.assert_later_jobs_open(HERE / "7705ebcd/later.tar.xz")
 
     def assert_later_jobs_open(self, archive: pathlib.Path, names_files: bool = True) -> None:
         def read_stopped_folders() -> None:

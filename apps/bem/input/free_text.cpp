@@ -47,6 +47,7 @@ Stated compare(const Convention& convention, const Meaning& meaning) {
   } else {
     found.sign = meaning.says_height && convention.is_depth;
   }
+  found.sign = found.sign || (meaning.says_negative && std::ranges::count(meaning.axes, 2) != 0);
   const auto x = std::ranges::find(meaning.axes, 0);
   const auto y = std::ranges::find(meaning.axes, 1);
   found.order = x != meaning.axes.end() && y != meaning.axes.end() && (y < x) != convention.y_first;
@@ -67,7 +68,9 @@ std::vector<std::string> options_for(const Convention& convention, std::string_v
       (meaning.axes.size() > 1 && !names_region) || (meaning.axes.empty() && meaning.unknown.empty() &&
                                                      text.find_first_of(",;|\t(") != std::string_view::npos);
   const Stated& known = is_header ? convention.by_option : convention.stated;
-  const Stated differs = compare(convention, meaning);
+  static const std::regex minus_z("(^|[ ,;|\t(])-(z|depth|elev|height)", std::regex::icase);
+  Stated differs = compare(convention, meaning);
+  differs.sign = differs.sign || says(text, minus_z);
   std::vector<std::string> options;
   if (meaning.axes.size() > 1 && !known.order && (differs.order || !convention.stated.order))
     options.push_back(fmt::format("{} X,Y,Z", convention.columns_option));

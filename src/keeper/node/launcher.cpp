@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -243,18 +244,21 @@ Launcher::Launcher(Machine& machine, const Order& order, const Layout& layout,
       .job_width = order.job_width,
       .bundles = order.bundles};
   common.erase("domain");
+  common.erase("control_inode");
   common_ = to_text(common).substr(1);
 }
 
 Started Launcher::start(std::size_t local, const DomainSlot& slot) {
-  const fs::path launch_file = prepared_->folder / fmt::format("launch-{}.json", slot.domain);
-  replace_file(launch_file, fmt::format(R"({{"domain":{},{})", slot.domain, common_));
-
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
     throw_errno("cannot make a socket");
   Descriptor control(ends[0]);
   const Descriptor nodes_end(ends[1]);
+  struct stat socket {};
+  if (::fstat(nodes_end.get(), &socket) != 0) throw_errno("cannot make a socket");
+  const fs::path launch_file = prepared_->folder / fmt::format("launch-{}.json", slot.domain);
+  replace_file(launch_file,
+               fmt::format(R"({{"domain":{},"control_inode":{},{})", slot.domain, socket.st_ino, common_));
   const Descriptor listener = std::move(prepared_->listeners.at(local).socket);
   const int input = prepared_->input.open_for(slot.domain);
   const Descriptor log(prepared_->output->add(slot.first_node), O_WRONLY);

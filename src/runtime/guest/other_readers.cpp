@@ -7,7 +7,8 @@
 
 #include <atomic>
 #include <cerrno>
-#include <fstream>
+#include <ext/stdio_filebuf.h>
+#include <iostream>
 #include <mutex>
 
 #include "runtime/guest/replaced_calls.hpp"
@@ -16,6 +17,7 @@
 // The C library's other ways to these, which a program that is wholly static has too.
 // NOLINTBEGIN(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 extern "C" ssize_t __read(int descriptor, void* bytes, std::size_t count);
+extern "C" [[noreturn]] void __chk_fail();
 extern "C" int _IO_fclose(std::FILE* stream);
 // NOLINTEND(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 
@@ -28,9 +30,7 @@ auto* const library_fclose = replaced<int(std::FILE*)>("fclose");
 constinit std::atomic<bool> is_watching = false;
 constinit std::mutex noting;
 constinit std::optional<std::pair<dev_t, ino_t>> taken_from;
-// The C++ library reads all its files from one place in its code.
-constinit std::atomic<const void*> reader_of_cin = nullptr;
-constinit thread_local bool learns_reader = false;
+constinit thread_local bool is_in_cin = false;
 
 void note_reader_of(int descriptor) {
   constexpr unsigned memory_devices = 1;  // such as /dev/null, of which one reader takes nothing from another
@@ -44,16 +44,33 @@ void note_reader_of(int descriptor) {
   errno = before;
 }
 
+// As the library's own buffer, but its reads can be told from another's.
+class CinBuffer : public __gnu_cxx::stdio_filebuf<char> {
+ public:
+  CinBuffer() : stdio_filebuf(stdin, std::ios::in) {}
+
+ private:
+  struct Scope {
+    const bool was_in_cin = std::exchange(is_in_cin, true);
+    ~Scope() { is_in_cin = was_in_cin; }
+  };
+
+  int_type underflow() override {
+    const Scope scope;
+    return stdio_filebuf::underflow();
+  }
+  std::streamsize xsgetn(char* bytes, std::streamsize count) override {
+    const Scope scope;
+    return stdio_filebuf::xsgetn(bytes, count);
+  }
+};
+
 }  // namespace
 
 void watch_for_other_readers() { is_watching = true; }
 
 void excuse_reads_of_cin() {
-  if (!is_watching) return;
-  std::ifstream nothing("/dev/null");
-  learns_reader = true;
-  nothing.peek();
-  learns_reader = false;
+  if (is_watching) std::cin.rdbuf(new CinBuffer);
 }
 
 std::optional<std::pair<dev_t, ino_t>> stop_watching_readers() {
@@ -63,17 +80,18 @@ std::optional<std::pair<dev_t, ino_t>> stop_watching_readers() {
 }
 
 ssize_t own_read(int descriptor, void* bytes, std::size_t count) TROTH_REPLACES("read");
-[[gnu::noinline]] ssize_t own_read(int descriptor, void* bytes, std::size_t count) {
+ssize_t own_read(int descriptor, void* bytes, std::size_t count) {
   // Whoever reads a byte at a time keeps no buffer.
-  if (is_watching.load(std::memory_order_relaxed) && count > 1) {
-    const void* const caller = __builtin_return_address(0);
-    if (learns_reader) {
-      reader_of_cin = caller;
-    } else if (descriptor != STDIN_FILENO || caller != reader_of_cin) {
-      note_reader_of(descriptor);
-    }
-  }
+  if (is_watching.load(std::memory_order_relaxed) && count > 1 && !is_in_cin) note_reader_of(descriptor);
   return (library_read != nullptr ? library_read : __read)(descriptor, bytes, count);
+}
+
+// What _FORTIFY_SOURCE makes of it.
+ssize_t own_checked_read(int descriptor, void* bytes, std::size_t count, std::size_t room)
+    TROTH_REPLACES("__read_chk");
+ssize_t own_checked_read(int descriptor, void* bytes, std::size_t count, std::size_t room) {
+  if (count > room) __chk_fail();
+  return own_read(descriptor, bytes, count);
 }
 
 // The C library's streams do not read through read(). One that is still open fails the job by itself.

@@ -62,9 +62,9 @@ std::size_t unread_in(const std::FILE* stream) {
 }  // namespace
 
 void note_untied_input() {
+  excuse_reads_of_cin();
   buffer_of_cin = dynamic_cast<std::filebuf*>(std::cin.rdbuf());
   buffer_of_wcin = dynamic_cast<std::wfilebuf*>(std::wcin.rdbuf());
-  excuse_reads_of_cin();
 }
 
 void ReadAhead::take() {

@@ -75,7 +75,8 @@ launch::Launch read_launch() {
       throw error(std::string("this program has ") + mark +
                   " and the cluster runs another version of Troth; build it with the cluster's");
     }
-    if (fcntl(launch.control_fd, F_GETFD) < 0) {
+    if (struct stat link{}; fstat(launch.control_fd, &link) != 0 || !S_ISSOCK(link.st_mode) ||
+                            link.st_ino != launch.control_inode) {
       std::ofstream(std::filesystem::path(path).replace_filename(launch::unlinked_mark)).flush();
       throw error(launch::unlinked_error);
     }

@@ -71,6 +71,19 @@ TEST(FreeText, ItIsQuotedWhereverItIsAndEitherOptionAcceptsIt) {
       EXPECT_EQ(points(file, {.answers = {.skipped = {{line, line}}}}), points(before + after)) << file;
     }
   }
+  // No option for text passes over a unit that the reader knows, unless the header has stated its own.
+  for (const std::string text : {"Depth in feet", "单位：英尺"}) {
+    for (const auto& [before, after, line] : places) {
+      const std::string file = fmt::format("{}# {}\n{}", before, text, after);
+      EXPECT_THAT(verdict(file), HasSubstr(fmt::format("line {}: \"{}\" is not read", line, text))) << file;
+      for (const Reading& reading : {ignoring, Reading{.answers = {.skipped = {{line, line}}}}})
+        EXPECT_THAT(verdict(file, reading),
+                    HasSubstr(file.starts_with(full_header) ? "read" : "--units UNIT"))
+            << file;
+    }
+  }
+  EXPECT_THAT(verdict(gmsh + "$Units\nmm\n$EndUnits\n", {.answers = {.skipped = {{14, 16}}}}),
+              HasSubstr("--units UNIT"));
 }
 
 TEST(FreeText, ItNeedsNoMark) {
@@ -152,6 +165,7 @@ TEST(FreeText, ReceiversAnswerForTheirOwn) {
   EXPECT_EQ(read_receivers({"at", "# en pieds\nx,y,z,unit\n5,6,7,ft\n"}, mesh, &account, ignoring)[0],
             (Point{5, 6, 7}));
   EXPECT_THAT(account, HasSubstr("lines ignored as text: 1"));
+  EXPECT_THROW(read_receivers({"at", "# in feet\nx,y,z\n5,6,7\n"}, mesh, &account, ignoring), InputError);
 }
 
 TEST(FreeText, SoDoLoads) {

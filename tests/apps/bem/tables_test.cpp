@@ -71,6 +71,8 @@ TEST(Tables, NoOptionForTextDropsWhatALineNames) {
   EXPECT_THAT(verdict(survey("x,y,z") + "All heights in feet", skipping(6)), HasSubstr("names columns"));
   EXPECT_THAT(verdict(survey(full_header) + "x (m),y (m),depth (ft)\n5,5,5", skipping(6)),
               HasSubstr("names columns"));
+  EXPECT_THAT(verdict(survey("x,y,-z,note"), {.columns = {"1", "2", "3"}, .answers = ignoring.answers}),
+              HasSubstr("--vertical"));
   EXPECT_EQ(verdict(survey(full_header) + full_header + "\n5,5,5", skipping(6)), "read");
   for (const char* head : {"Northing (m),Easting (m),Depth (m)\nX (m),Y (m),Depth (m)", "Bay\nN, E, H, note"})
     EXPECT_THAT(verdict(survey(head), ignoring), HasSubstr("--columns")) << head;

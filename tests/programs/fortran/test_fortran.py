@@ -45,7 +45,7 @@ class FortranTest(unittest.TestCase):
                    "$(pkg-config --cflags --libs troth-fortran) -o program")
 
     def test_arrays_of_components_are_read_and_written_in_place(self) -> None:
-        for options in ("-O2", "-O0 -fcheck=all,no-array-temps"):
+        for options in ("-O2 -fuse-ld=gold", "-O0 -fcheck=all,no-array-temps"):
             self.build(HERE / "components.f90", options)
             self.assertEqual(self.shell("./program"), "checked\n", options)
 

@@ -39,6 +39,8 @@ int main(int argc, char** argv) {
   const std::vector<std::string> words(argv + 1, argv + argc);
   const auto has = [&](const char* habit) { return std::ranges::count(words, habit) != 0; };
   const std::filesystem::path folder = words.at(0);
+  std::ofstream log;
+  if (has("logs")) log.open(folder / "log");
   if (troth::run<root>(argc, argv) != 0) return 1;
   std::ofstream(folder / "after", std::ios::app) << getpid() << '\n';
   while (has("waits") && !std::filesystem::exists(folder / "release")) usleep(10'000);

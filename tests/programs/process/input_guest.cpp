@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ext/stdio_filebuf.h>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -14,6 +15,9 @@
 #include <sstream>
 #include <thread>
 #include <troth/troth.hpp>
+
+// NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
+extern "C" ssize_t __read_chk(int descriptor, void* bytes, std::size_t count, std::size_t room);
 
 namespace {
 
@@ -37,6 +41,9 @@ long read_here() {
   long number = 0;
   if (has("read")) return digit_from(STDIN_FILENO);
   if (std::array<char, 80> block{}; has("block")) return read(STDIN_FILENO, block.data(), block.size());
+  if (std::array<char, 80> block{}; has("fortified"))
+    return __read_chk(STDIN_FILENO, block.data(), 40, block.size());
+  if (has("own-buffer")) return __gnu_cxx::stdio_filebuf<char>(stdin, std::ios::in).sbumpc();
   if (has("closed-file") || has("closed-copy")) {
     std::FILE* const file =
         has("closed-file") ? std::fopen("/dev/stdin", "r") : fdopen(dup(STDIN_FILENO), "r");

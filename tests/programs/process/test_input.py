@@ -102,7 +102,8 @@ class DirectTest(InputTest):
 
     def test_a_reader_that_may_have_read_ahead_leaves_no_rest(self) -> None:
         for form in self.FORMS:
-            for habits in ("block", "block untied", "by-name", "by-name untied", "closed-file", "closed-copy"):
+            for habits in ("block", "block untied", "by-name", "by-name untied", "closed-file", "closed-copy",
+                           "fortified", "own-buffer untied"):
                 with self.subTest(form=form, habits=habits):
                     self.assert_fails(form.format(f"rest - header {habits}"), "has taken a block of it")
                     self.assert_prints(form.format(f"nothing . header {habits}"), "0\n")
