@@ -1,4 +1,5 @@
 // How a CheckpointStore gives parts to another machine's, and takes them.
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -33,11 +34,30 @@ FileSizes CheckpointStore::ask_to_hold(Connection& receiver, const std::string& 
   return lacking_in(receiver.call("copy", request), {piece});
 }
 
+// The files that only this attempt's latest cut has were hashed a moment ago, from the page cache.
+void CheckpointStore::check_if_old(const std::string& job, const std::string& name) {
+  std::unique_lock lock(mutex_);
+  if (!listed_.contains(job)) return;
+  Age latest;
+  for (const auto& [index, part] : listed_.at(job)) latest = std::max(latest, Age(part.attempt, part.epoch));
+  const auto old = std::ranges::find_if(listed_.at(job), [&](const auto& each) {
+    const SavedPart& part = each.second;
+    return part.hashes.contains(name) &&
+           (Age(part.attempt, part.epoch) < latest || part.token != tokens_.at(job));
+  });
+  if (old == listed_.at(job).end()) return;
+  const SavedPart part{.hashes = {{name, old->second.hashes.at(name)}}};
+  lock.unlock();
+  if (reads_right(job, part, name)) return;
+  discard(files_of(job) / name);  // its parts stay listed, so that measure() refuses a cut that needs it
+  throw DamagedFile(fmt::format("checkpoint file {} is damaged", name));
+}
+
 void CheckpointStore::send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
                                    const std::function<void(const std::string& file)>& before_each,
-                                   const Sink& onlooker, std::uint64_t first_byte) const {
+                                   const Sink& onlooker, std::uint64_t first_byte) {
   for (const auto& [name, bytes] : lacking) {
-    if (before_each) before_each(name);
+    before_each ? before_each(name) : check_if_old(job, name);
     const fs::path file = files_of(job) / plain_name(name);
     const Descriptor opened(file, O_RDONLY);
     const std::uint64_t size = fs::file_size(file);
@@ -53,8 +73,7 @@ void CheckpointStore::send_offered(Connection& receiver, const std::string& job,
 }
 
 void CheckpointStore::send_ahead(Connection& receiver, const std::string& job, const std::string& token,
-                                 const SavedPart& piece, std::uint64_t later_bytes,
-                                 const Sink& onlooker) const {
+                                 const SavedPart& piece, std::uint64_t later_bytes, const Sink& onlooker) {
   const Json reply = receiver.call(
       "copy", {{"job", job}, {"attempt", token}, {"piece", piece}, {"later_bytes", later_bytes}});
   send_offered(receiver, job, lacking_in(reply, {piece}), {}, onlooker,

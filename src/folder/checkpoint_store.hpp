@@ -132,13 +132,15 @@ class CheckpointStore {
   // connection may be dropped after it.
   [[nodiscard]] static FileSizes offer(Connection& receiver, const std::string& job, const std::string& token,
                                        const std::vector<SavedPart>& parts);
+  // A file that is not new is read first, since decay must not spread. If it is damaged it is deleted, and
+  // this throws DamagedFile. A caller that checks every file passes `before_each`.
   void send_offered(Connection& receiver, const std::string& job, const FileSizes& lacking,
                     const std::function<void(const std::string& file)>& before_each = {},
-                    const Sink& onlooker = {}, std::uint64_t first_byte = 0) const;
+                    const Sink& onlooker = {}, std::uint64_t first_byte = 0);
   // Sends the files of `piece`, which is some of a part that will follow. The other machine refuses unless it
   // has room for `later_bytes` too. `onlooker` sees the bytes that are sent.
   void send_ahead(Connection& receiver, const std::string& job, const std::string& token,
-                  const SavedPart& piece, std::uint64_t later_bytes, const Sink& onlooker = {}) const;
+                  const SavedPart& piece, std::uint64_t later_bytes, const Sink& onlooker = {});
   // Has the other machine *hold* the files of `piece` for its saver, in place of any that it did, and returns
   // those that are lacking. What has come of them, even in part, outlasts cuts and attempts, until the saver
   // sends a new part or the attempt commits.
@@ -168,6 +170,7 @@ class CheckpointStore {
   std::vector<SavedPart> keep_only(const std::string& job, const std::vector<Checkpoint>& cuts,
                                    const Names& files);
   [[nodiscard]] FileSizes lacking_of(const std::string& job, const std::vector<SavedPart>& parts) const;
+  void check_if_old(const std::string& job, const std::string& name);
   void receive_rest(Connection& sender, const std::string& job, const std::string& name, std::uint64_t bytes);
   // Gives a file that has arrived its name. `note` is called with the mutex held, and may throw to refuse it.
   void admit(const std::string& job, const fs::path& arrived, const std::string& name, const Action& note);

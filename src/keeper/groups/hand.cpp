@@ -125,9 +125,20 @@ void Hand::hold(const GroupOrder& order, const GroupOrder& before) {
       order.signal.abandoned_epoch == before.signal.abandoned_epoch)
     return;
   machine_.janitor.post([&machine = machine_, store = store_of(order.id), life = job_.life, order, is_new] {
+    const auto note = [&] {
+      if (order.signal.committed.attempt != 0) note_group(machine, store, life, order);
+    };
+    // The note comes before the checkpoint that it used to name is deleted. But the store may be new, or the
+    // disk full.
+    bool is_noted = true;
+    try {
+      note();
+    } catch (const std::system_error&) {
+      is_noted = false;
+    }
     is_new ? (void)machine.checkpoints.begin_attempt(store, order.token, order.signal.committed)
            : machine.checkpoints.collect(store, order.signal);
-    if (order.signal.committed.attempt != 0) note_group(machine, store, life, order);
+    if (!is_noted) note();
   });
 }
 

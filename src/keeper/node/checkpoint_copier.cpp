@@ -131,6 +131,8 @@ struct CheckpointCopier::State : std::enable_shared_from_this<State> {
         ++taken;
       } catch (const std::system_error&) {
         throw;  // this machine's own trouble, such as a part that was abandoned and deleted meanwhile
+      } catch (const DamagedFile&) {
+        throw;
       } catch (const std::exception& error) {
         refusal = error.what();
       }

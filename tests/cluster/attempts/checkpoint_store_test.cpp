@@ -159,6 +159,26 @@ TEST_F(Checkpoints, AFailedSyncIsRememberedUnderEveryNameOfTheFile) {
   EXPECT_THROW(store.sync_files("job", {{.files = {{"second-name", 0}}}}, {}), DamagedFile);
 }
 
+TEST_F(Checkpoints, AFileThatHasDecayedIsNotSentAndEndsTheCutsThatNeedIt) {
+  // It is an earlier attempt's, as in a repair, or an earlier cut's, as when a partner changes.
+  for (const std::string token : {"second", "first"}) {
+    CheckpointStore saver(dir / token);
+    saver.begin_attempt("job", "first", {});
+    SavedPart part = save(saver, "first", 1);
+    if (token == "first") part = save(saver, "first", 2);
+    if (token != "first") saver.begin_attempt("job", token, {1, 1, 1, "first"});
+    store.begin_attempt("job", token, {});
+    replace_file(saver.files_of("job") / "values", "wrong");
+    const auto send = [&](Connection& receiver) {
+      saver.send_offered(receiver, "job", CheckpointStore::offer(receiver, "job", token, {part}));
+    };
+    EXPECT_THROW(receive(send).get(), DamagedFile) << token;
+    EXPECT_FALSE(has("values"));
+    std::vector<SavedPart> next{{.epoch = 3, .token = token, .files = {{"values", 0}}}};
+    EXPECT_THROW(saver.measure("job", next), DamagedFile);
+  }
+}
+
 TEST_F(Checkpoints, ALateCopyOfADeletedJobLeavesNoFile) {
   CheckpointStore late(dir / "late");
   late.begin_attempt("job", "deleted", {});

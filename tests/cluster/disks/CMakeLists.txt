@@ -5,7 +5,7 @@ set_target_properties(storer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINAR
 foreach(suite IN ITEMS WriteError ReadError IndexError)
   troth_cluster_test(disks_${suite} test_failing_disks.py ${suite}Test)
 endforeach()
-foreach(suite IN ITEMS Room LostPart LoneMachine)
+foreach(suite IN ITEMS Room LostPart LoneMachine GroupNote)
   troth_cluster_test(last_copies_${suite} -m unittest -v test_last_copies.${suite}Test)
 endforeach()
 troth_cluster_test(last_copies_LoneCoordinator test_lone_coordinator.py)

@@ -1,11 +1,14 @@
 """A checkpoint is given up only when it is gone, or another has as many copies."""
 
 import collections
+import contextlib
+import json
 import os
 import shutil
 
 from disk_cases import DiskCase
 from harness import PATIENCE_SECONDS, eventually
+from sweeps import SweepCase
 
 
 class RoomTest(DiskCase):
@@ -87,3 +90,25 @@ class LoneMachineTest(DiskCase):
         self.assertEqual(next(own.iterdir()).name, next((store / "parts").iterdir()).name)
         self.troth("resume", job)
         self.assertEqual(self.ask("check"), "right")
+
+
+class GroupNoteTest(SweepCase):
+    def test_a_groups_checkpoint_stays_until_its_note_names_the_next(self) -> None:
+        self.environment["TROTH_CHECKPOINT_MS"] = "100"
+        self.up(3)
+        job = self.sweep(groups=3, steps=1000000)
+        note = eventually("a group has saved", lambda: next(self.dir.glob(f"machines/*/checkpoints/{job}%*/group")))
+
+        def hold_up_the_next_note() -> bool:
+            with contextlib.suppress(FileExistsError):
+                os.mkfifo(note.with_suffix(".new"))
+            return note.with_suffix(".new").is_fifo()
+
+        eventually("no note is being written", hold_up_the_next_note)
+        noted = json.loads(note.read_text())["order"]["signal"]["committed"]
+
+        def list_epochs() -> set[int]:
+            return {int(index.name.split("-")[1]) for index in (note.parent / "parts").glob("[0-9]*")}
+
+        eventually("two later cuts have come", lambda: sum(epoch > noted["epoch"] for epoch in list_epochs()) >= 2)
+        self.assertIn(noted["epoch"], list_epochs())
