@@ -118,6 +118,34 @@ class DriverTest(SlurmTest):
         for node in ("n1", "n2", "n3"):
             eventually("only Slurm runs", lambda: not self.lab("sh", "root", node, "pgrep -u ada").stdout)
 
+    def begin(self) -> None:
+        program = "sh -c '(echo await /home/ada/release 1; echo get /home/ada/release) | clerk'"
+        (self.home / "job.sh").write_text(f"#!/bin/sh\n{SRUN} troth drive --workers 1 -- {program}\necho status $?\n")
+        self.ada("sbatch --exclusive --mem=0 --no-kill --no-requeue --output=out --nodes=3 job.sh").check_returncode()
+        self.await_checkpoint(1)
+
+    def test_the_program_outlives_the_keeper_beside_it(self) -> None:
+        self.begin()
+        status = json.loads(self.ada("troth status --json --dir troth-slurm-*").stdout)
+        pid = next(each["keeper_pid"] for each in status["machines"] if each["name"] == "n1")
+        self.lab("sh", "root", "n1", f"kill -TERM {pid}").check_returncode()
+        eventually("that is noted", lambda: list(self.home.glob("troth-slurm-*/gone-0*")))
+        time.sleep(7)  # the others look every 5 s
+        self.release()
+        self.await_end()
+        self.assertRegex((self.home / "out").read_text(), r"(?ms)^1$.*^status 0$")
+
+    def test_the_allocation_ends_if_the_programs_node_dies(self) -> None:
+        self.begin()
+        self.lab("kill", "n1").check_returncode()
+        self.lab("sh", "root", "login", "scontrol update nodename=n1 state=down reason=test").check_returncode()
+        eventually("it is cancelled", lambda: not self.ada("squeue --noheader --states=running").stdout)
+
+    def test_the_program_is_no_rank_of_the_step_and_may_start_steps_of_its_own(self) -> None:
+        program = "sh -c 'env | grep -c -e ^PMI -e ^SLURM_STEP; srun --nodes=3 --ntasks=3 echo rank'"
+        step = self.ada(f"{SRUN} --mpi=pmi2 --nodes=3 troth drive --workers 1 -- {program}")
+        self.assertEqual((step.returncode, step.stdout.split()), (0, ["0", "rank", "rank", "rank"]), step.stderr)
+
 
 class StepsTest(SlurmTest):
     def test_the_tasks_run_one_job_and_leave_it_in_the_users_folder(self) -> None:

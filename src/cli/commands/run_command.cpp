@@ -219,19 +219,31 @@ int run(RunOptions& options) {
   }
 }
 
+// The other tasks of the step are keepers, for which MPI_Init would wait in vain. So the program is as a
+// batch script, whose own steps may share the nodes with this one.
+keeper::Environment outside_step(keeper::Environment environment) {
+  std::erase_if(environment, [](const auto& each) {
+    return std::ranges::any_of(
+        std::array{"PMI_", "PMIX_", "SLURM_PMI", "SLURM_STEP", "SLURM_SRUN_", "SLURM_CPU_BIND"},
+        [&](const char* start) { return each.first.starts_with(start); });
+  });
+  environment.try_emplace("SLURM_OVERLAP", "1");
+  return environment;
+}
+
 int drive(const RunOptions& options) {
   const bool in_slurm = in_slurm_job() && !options.no_slurm && !is_remote(options.cluster);
   catch_interrupts();
   if (!options.out.empty()) require_writable(options.out);
-  const auto run_program = [&](const fs::path& dir, const std::function<void()>& check) {
-    return drive_program(dir, options.job.command, options.out, check);
-  };
   if (const auto step = in_slurm && options.cluster.machines == 0 ? current_slurm_step() : std::nullopt)
-    return drive_under_slurm(*step, options.cluster,
-                             [&](const fs::path& dir) { return run_program(dir, {}); });
+    return drive_under_slurm(*step, options.cluster, [&](const fs::path& dir) {
+      return drive_program(dir, options.job.command, outside_step(keeper::own_environment()), options.out,
+                           {});
+    });
   if (in_slurm) export_memory_limit(ask_memory_limits());
   OwnCluster cluster(options, "");
-  const Driven driven = run_program(cluster.dir(), cluster.watch(""));
+  const Driven driven = drive_program(cluster.dir(), options.job.command, keeper::own_environment(),
+                                      options.out, cluster.watch(""));
   cluster.let_go(driven);
   return driven.status;
 }

@@ -10,8 +10,8 @@
 #include "cli/commands/logs.hpp"
 #include "cli/emitted_files.hpp"
 #include "cli/launch/job_folder.hpp"
+#include "cli/launch/signal_relay.hpp"
 #include "cli/submission.hpp"
-#include "control/job_environment.hpp"
 #include "control/loop.hpp"
 #include "control/process.hpp"
 #include "launch/driver.hpp"
@@ -44,25 +44,24 @@ pid_t start_program(Names command, const keeper::Environment& environment) {
   return pid;
 }
 
-// A program that has had the signal too gets a moment to act on it.
-int await_program(pid_t pid, const std::function<void()>& check) {
+// The program decides what a signal means. It is stopped only if its cluster cannot go on.
+int run_program(Names command, const keeper::Environment& environment, const std::function<void()>& check) {
+  SignalRelay relay;
+  check_interrupt();
+  const pid_t pid = start_program(std::move(command), environment);
   const keeper::Descriptor exit = keeper::watch_exit(pid);
-  Instant ends_at = Instant::max();
+  bool is_stopped = false;
   int status = 0;
   for (pollfd exited{exit.get(), POLLIN, 0}; ::waitpid(pid, &status, WNOHANG) == 0; ::poll(&exited, 1, 200)) {
+    relay.tend(pid);
     try {
-      check_interrupt();
-      if (check) check();
+      if (check && !is_stopped) check();
     } catch (const std::runtime_error& error) {
-      forget_interrupt();
-      if (ends_at == Instant::max()) remark("troth: {}\n", error.what());
-      ends_at = std::min(ends_at, keeper::now() + 2s);
+      remark("troth: {}\n", error.what());
+      ::kill(pid, SIGTERM);
+      is_stopped = true;
     }
-    if (keeper::now() < ends_at) continue;
-    ::kill(pid, SIGTERM);
-    ends_at = Instant::max();
   }
-  forget_interrupt();
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
@@ -84,9 +83,8 @@ void leave_note(const fs::path& dir, const std::string& job, const LinkNote& not
   });
 }
 
-Driven drive_program(const fs::path& dir, Names command, const fs::path& out,
+Driven drive_program(const fs::path& dir, Names command, keeper::Environment environment, const fs::path& out,
                      const std::function<void()>& check) {
-  keeper::Environment environment = keeper::own_environment();
   environment["TROTH_CLUSTER"] = fs::absolute(dir);
   environment["TROTH_COMMAND"] = fs::read_symlink("/proc/self/exe");
   if (!out.empty()) environment["TROTH_OUT"] = fs::absolute(out);
@@ -101,7 +99,7 @@ Driven drive_program(const fs::path& dir, Names command, const fs::path& out,
   std::set<std::string> earlier;
   for (const Json jobs = status_with_jobs(client, 30s, false).at("jobs"); const Json& job : jobs)
     earlier.insert(job.at("id"));
-  Driven driven{await_program(start_program(std::move(command), environment), check)};
+  Driven driven{run_program(std::move(command), environment, check)};
   bool has_job = false;
   for (Json jobs = status_with_jobs(client, 30s, false).at("jobs"); Json & job : jobs) {
     if (earlier.contains(job.at("id")) || job.at("state") == "submitting") continue;

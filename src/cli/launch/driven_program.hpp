@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/client.hpp"
+#include "control/job_environment.hpp"
 
 namespace troth::cli {
 
@@ -24,7 +25,7 @@ struct Driven {
 
 // Runs `command` with the cluster of `dir`, and ends the jobs that it leaves. Their emitted files go to
 // `out`, and their tasks' output to stderr. `check` is called often meanwhile.
-[[nodiscard]] Driven drive_program(const fs::path& dir, Names command, const fs::path& out,
-                                   const std::function<void()>& check);
+[[nodiscard]] Driven drive_program(const fs::path& dir, Names command, keeper::Environment environment,
+                                   const fs::path& out, const std::function<void()>& check);
 
 }  // namespace troth::cli

@@ -73,6 +73,9 @@ std::string name_meeting(const SlurmStep& step, const fs::path& disk) {
   return "troth-slurm-" + step.id + (earlier == 0 ? "" : fmt::format("-{}", earlier + 1));
 }
 
+// Its task may live on, and with it a driver.
+std::string keeper_farewell_of(std::uint32_t task) { return Meeting::farewell_of(task) + "-keeper"; }
+
 // What the first task has decided.
 struct StepPlan {
   std::string job;
@@ -94,7 +97,7 @@ class Task {
         lease_("", cluster.disk, meeting_.folder() / Meeting::farewell_of(step.task)) {}
 
   // With `drive` there is no job, and nothing to report.
-  int run(const JobOptions& job, const Reporter& report, const Drive& drive = {}) {
+  int run(const JobOptions& job, const Reporter& report, const Drive& drive) {
     std::optional<int> status;
     try {
       start(job);
@@ -125,7 +128,7 @@ class Task {
     return status.value_or(0);  // srun exits with the worst status, which is the reporter's
   }
 
-  // The first node, if this task has reported.
+  // The first node, if this task has reported, or has found that a driver died with it.
   [[nodiscard]] const std::optional<SlurmNode>& reported_for() const { return reported_for_; }
 
  private:
@@ -154,13 +157,13 @@ class Task {
 
   // Reading and uploading may take any time. Returns false if the first task has died without posting the
   // note.
-  [[nodiscard]] bool await_first(const std::string& note, const Json& stale = {}) {
+  [[nodiscard]] bool await_first(const std::string& note, const Json& stale = {}, bool needs_keeper = true) {
     const auto has_come = [&] { return meeting_.read(note).value_or(stale) != stale; };
     const Instant began = now();
     for (Instant next_look = began; !has_come(); meeting_.pause(began)) {
       if ((step_.task >= watchers && stale.is_null()) || now() < next_look) continue;
       next_look = now() + stall_check_interval;
-      if (is_lost(0, allocated_nodes())) return has_come();
+      if (needs_keeper ? is_lost(0, allocated_nodes()) : has_died(0, allocated_nodes())) return has_come();
     }
     return true;
   }
@@ -182,6 +185,9 @@ class Task {
 
   // `allocated` is what allocated_nodes() gave.
   [[nodiscard]] bool is_lost(std::uint32_t task, const Names& allocated) const {
+    return has_died(task, allocated) || meeting_.has(keeper_farewell_of(task));
+  }
+  [[nodiscard]] bool has_died(std::uint32_t task, const Names& allocated) const {
     const bool slurm_answers = std::ranges::count(allocated, step_.node) > 0;
     return (slurm_answers && std::ranges::count(allocated, plan_.nodes[task]) == 0) ||
            meeting_.has(Meeting::farewell_of(task));
@@ -248,7 +254,7 @@ class Task {
   }
 
   void bid_farewell() const {
-    const std::string farewell = Meeting::farewell_of(step_.task);
+    const std::string farewell = keeper_farewell_of(step_.task);
     try {
       if (!meeting_.has(farewell) && !meeting_.is_finished()) meeting_.post(farewell, Json::object());
     } catch (const std::runtime_error& error) {
@@ -301,12 +307,14 @@ class Task {
     std::optional<Repeater> watch;
     if (step_.task < watchers) watch.emplace(stall_check_interval, [this] { forget_lost_nodes(); });
     if (step_.task != 0) {
-      if (await_first("finished")) throw Finished();
+      if (await_first("finished", {}, false)) throw Finished();
+      reported_for_ = {plan_.nodes.front(), plan_.order.join.front()};
       submitted_ = false;
       throw std::runtime_error(
           fmt::format("the task on {} died, and the program with it", plan_.nodes.front()));
     }
     const Driven driven = drive(meeting_.folder());
+    reported_for_ = {plan_.nodes.front(), plan_.order.join.front()};
     Json outcome{{"delivered", driven.is_delivered}};
     if (!driven.has_emitted) outcome["copies"] = Names();
     meeting_.finish(outcome);
@@ -368,6 +376,26 @@ class Task {
   std::optional<Repeater> reviver_;  // last, so that it stops first
 };
 
+int run_task(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job, const fs::path& out,
+             const Reporter& report, const Drive& drive) {
+  drop_stalled_remarks();
+  if (step.task == 0) warn_of_unused_cores();
+  std::optional<Task> task(std::in_place, step, cluster, out);
+  int status = 1;
+  try {
+    status = task->run(job, report, drive);
+  } catch (const std::runtime_error& error) {
+    if (!drive || !task->reported_for()) throw;
+    remark("troth: {}\n", error.what());
+  }
+  const std::optional<SlurmNode> first = task->reported_for();
+  const bool may_lack_scripts_node =
+      slurm_variable("SLURM_STEP_NODELIST") != slurm_variable("SLURM_JOB_NODELIST");
+  task.reset();
+  if (first && (step.task != 0 || may_lack_scripts_node)) end_allocation_if_script_died(*first, step.node);
+  return status;
+}
+
 }  // namespace
 
 std::optional<SlurmStep> current_slurm_step() {
@@ -395,23 +423,12 @@ fs::path make_slurm_job_folder(const fs::path& out, const fs::path& dir) {
 }
 
 int drive_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const Drive& drive) {
-  drop_stalled_remarks();
-  if (step.task == 0) warn_of_unused_cores();
-  return Task(step, cluster, "").run({}, {}, drive);
+  return run_task(step, cluster, {}, "", {}, drive);
 }
 
 int run_under_slurm(const SlurmStep& step, const ClusterOptions& cluster, const JobOptions& job,
                     const fs::path& out, const Reporter& report) {
-  drop_stalled_remarks();
-  if (step.task == 0) warn_of_unused_cores();
-  std::optional<Task> task(std::in_place, step, cluster, out);
-  const int status = task->run(job, report);
-  const std::optional<SlurmNode> first = task->reported_for();
-  const bool may_lack_scripts_node =
-      slurm_variable("SLURM_STEP_NODELIST") != slurm_variable("SLURM_JOB_NODELIST");
-  task.reset();
-  if (first && (step.task != 0 || may_lack_scripts_node)) end_allocation_if_script_died(*first, step.node);
-  return status;
+  return run_task(step, cluster, job, out, report, {});
 }
 
 }  // namespace troth::cli
