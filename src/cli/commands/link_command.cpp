@@ -5,6 +5,7 @@
 #include "cli/emitted_files.hpp"
 #include "cli/launch/driven_program.hpp"
 #include "cli/launch/job_folder.hpp"
+#include "cli/receipts.hpp"
 #include "cli/stored_variables.hpp"
 #include "control/carry.hpp"
 #include "control/process.hpp"
@@ -19,6 +20,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using launch::LinkWord;
+
+constexpr Duration longest_wait_to_cancel = std::chrono::days(7);
 
 // The process that started this one.
 class OwnDriver {
@@ -138,6 +141,35 @@ Parcel wrap_driver(const Names& command, JobCommandOptions& options) {
   return parcel;
 }
 
+bool has_been_removed(const Client& client) {
+  return !security::Credentials::exist_in(client.dir() / keeper::credentials_folder);
+}
+
+// If the cluster does not answer, a process of its own goes on trying, since the driver waits for this one.
+void cancel_at_last(Client& client, const Json& job) {
+  const auto is_settled = [&] {
+    try {
+      client.call("cancel", job, 5s);
+    } catch (const keeper::Refusal&) {  // NOLINT(*-empty-catch): it has no such job
+    } catch (const std::exception&) {
+      return has_been_removed(client);
+    }
+    return true;
+  };
+  if (is_settled()) return;
+  remark(
+      "troth: the cluster does not answer, so job {0} is cancelled when that returns, or else by `troth "
+      "cancel {0}`\n",
+      job.at("job").get<std::string>());
+  if (::fork() != 0) return;
+  const keeper::Descriptor nothing("/dev/null", O_RDWR);
+  for (int each = 0; each <= launch::program_descriptor; ++each) ::dup2(nothing.get(), each);
+  for (const Instant deadline = keeper::now() + longest_wait_to_cancel;
+       keeper::now() < deadline && !is_settled();)
+    std::this_thread::sleep_for(2s);
+  std::_Exit(0);
+}
+
 // Returns the ended job.
 Json keep_linked(Client& client, OwnDriver& driver, const Addressee& job, EmittedFiles& emitted) {
   std::optional<CarriedLine> line;
@@ -147,7 +179,7 @@ Json keep_linked(Client& client, OwnDriver& driver, const Addressee& job, Emitte
     Json request{{"job", job.id}, {"life", job.life}};
     if (driver.has_gone()) {
       line.reset();
-      Json summary = client.call("cancel", request);
+      Json summary = client.call("cancel", request, 5s);
       if (keeper::has_ended(summary.at("state"))) return summary;
       continue;
     }
@@ -155,8 +187,7 @@ Json keep_linked(Client& client, OwnDriver& driver, const Addressee& job, Emitte
     request.update({{"moment", emitted.moment()}, {"at_once", is_wanted}});
     if (is_busy) request["driver_is_busy"] = *is_busy;
     Json summary = client.poll("wait", request);
-    if (summary.contains("unheard") &&
-        !security::Credentials::exist_in(client.dir() / keeper::credentials_folder))
+    if (summary.contains("unheard") && has_been_removed(client))
       throw std::runtime_error(fmt::format("the cluster of {} has been removed", client.dir().string()));
     if (!summary.contains("again")) {
       if (keeper::has_ended(summary.at("state"))) return summary;
@@ -187,24 +218,32 @@ std::string link(OwnDriver& driver, JobCommandOptions& options, const Names& com
   Client client = options.where.connect();
   LinkNote note{name_of_variables(parcel.submission), fs::absolute(out.empty() ? "." : out)};
   leave_note(client.dir(), parcel.submission.id, note);
-  submit(client, parcel, time_to_accept(options));
-  const Addressee job{parcel.submission.id, summary_of(client, parcel.submission.id).at("life")};
-  EmittedFiles emitted(client, job, out.empty() ? "." : out);
+  Addressee job{parcel.submission.id};
+  std::optional<EmittedFiles> emitted;
   Json summary;
   try {
-    summary = keep_linked(client, driver, job, emitted);
-  } catch (const keeper::Refusal&) {
-    keeper::run_logged([&] { client.call("cancel", {{"job", job.id}, {"life", job.life}}); });
+    submit(client, parcel, time_to_accept(options));
+    do {
+      summary = client.poll("wait", glance_at(client, job.id));
+      (void)driver.listen();
+      if (summary.contains("again") && (driver.has_gone() || has_been_removed(client)))
+        throw NoAnswer(summary["again"].get<std::string>());
+    } while (summary.contains("again"));
+    job.life = summary.at("life");
+    summary = keep_linked(client, driver, job, emitted.emplace(client, job, out.empty() ? "." : out));
+  } catch (const std::exception&) {
+    // Its id is random, and so no other job's.
+    if (client.has_answered()) cancel_at_last(client, {{"job", job.id}});
     throw;
   }
-  emitted.keep_up_with(summary, {});
-  note.has_delivered = emitted.are_all_written();
+  emitted->keep_up_with(summary, {});
+  note.has_delivered = emitted->are_all_written();
   leave_note(client.dir(), job.id, note);
   if (summary.at("state") != "done")
     return fmt::format("job {}: {}", job.id, summary.at("error").get<std::string>());
   for (const std::string error : summary.at("unread_errors").at("first"))
     remark("troth: no task read this error: {}\n", error);
-  return emitted.problem();
+  return emitted->problem();
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // What a domain's threads share about the world outside the job.
 #pragma once
 
+#include <vector>
+
 #include "base/clock.hpp"
 #include "base/spin_lock.hpp"
 #include "runtime/domain/shared_vector.hpp"
@@ -21,10 +23,21 @@ struct Outbox {
 struct DriverSide {
   SpinLock lock;
   SharedVector<Task*> new_names;
-  std::atomic<Instant> awaited_since{};  // of the oldest get whose value has not come, if there is one
+  std::atomic<bool> is_awaited{false};  // a get's value has not come
+  // The job has been quiet, with nothing new from the desk, since the wave of this number; or 0.
+  std::atomic<std::uint64_t> quiet_since{0};
+  std::atomic<std::uint64_t> unset_since{
+      0};                                // what that was before the desk last found a get's promise unset
   std::atomic<Cell*> insisted{nullptr};  // a get needs its copy, although no room can be made
   std::atomic<bool> is_idle{false};      // the job can do nothing until a call or a message comes
   bool is_being_judged = false;          // the job must stay quiet; this is the housekeeper's
+};
+
+// What a wave has found out for that desk.
+struct DriverCensus {
+  std::vector<Address> unset;    // of the results that it asked about
+  std::uint64_t tasks = 0;       // all that are unfinished
+  std::uint64_t in_transit = 0;  // tasks and values that have left one domain and not yet reached another
 };
 
 }  // namespace troth::runtime

@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <csignal>
 #include <fstream>
+#include <iostream>
 #include <iterator>
 #include <sstream>
 #include <thread>
@@ -100,11 +101,14 @@ constexpr std::chrono::milliseconds look_interval = 50ms;
 constexpr Duration get_spin_time = 100us;
 // After this long with no call and no get, it is idle.
 constexpr Duration idle_time = 1s;
+// For so long a full log waits for a checkpoint. Then it goes to a file, until one has come.
+constexpr Duration checkpoint_patience = 2s;
 
 Instant time_now() { return std::chrono::steady_clock::now(); }
 
 struct RemoteCell : Cell {
   Called called;
+  std::uint64_t last_use = 0;  // see Dialogue::release()
 };
 
 class Driver final : public Outside {
@@ -144,6 +148,9 @@ class Driver final : public Outside {
   // Returns false if the program has no other thread left.
   bool look_after();
   void end_turn();
+  template <class HasRoom>
+  void await_room(Lock& lock, std::size_t bytes, const HasRoom& has_room);
+  void spill();
 
   const StartingPoint starting_point_;
   std::mutex mutex_;  // guards the rest
@@ -156,7 +163,10 @@ class Driver final : public Outside {
   int users_ = 0;  // threads in a call or a get
   std::uint64_t last_id_ = 0;
   Instant used_at_;
-  int bell_ = -1;  // for the one in poll()
+  std::optional<std::uint64_t> stalled_at_;  // what was synced when it last gave up waiting for more
+  Instant next_spill_;
+  std::string spill_problem_;  // that it has told of
+  int bell_ = -1;              // for the one in poll()
   bool is_polled_ = false;
   std::atomic<std::uint32_t> turns_{0};  // not a condition, which a handler could not use from inside a wait
   std::condition_variable_any has_left_over_;
@@ -179,7 +189,7 @@ void Driver::leave() {
 
 void Driver::start() {
   companion_.emplace(starting_point_);
-  dialogue_.emplace(companion_->is_on_cluster());
+  dialogue_.emplace(companion_->is_on_cluster(), starting_point_.scratch_folder());
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   // The program's signals are for its own threads.
   const sigset_t before = block_signals();
@@ -261,6 +271,33 @@ void Driver::wait(Lock& lock, const Holds& holds, Duration spin_time) {
   }
 }
 
+void Driver::spill() try {
+  dialogue_->spill();
+  spill_problem_.clear();
+} catch (const std::system_error& problem) {
+  next_spill_ = time_now() + checkpoint_patience;
+  if (std::exchange(spill_problem_, problem.what()) == problem.what()) return;
+  const std::string remark = fmt::format(
+      "troth: the driver waits, since its job saves no checkpoint (see `troth status`) and its log of calls "
+      "has "
+      "no room in TMPDIR: {}\n",
+      problem.what());
+  (void)std::fputs(remark.c_str(), stderr);
+}
+
+template <class HasRoom>
+void Driver::await_room(Lock& lock, std::size_t bytes, const HasRoom& has_room) {
+  Instant patient_until = Instant::max();
+  wait(lock, [&] {
+    if (ending_ || !dialogue_->is_log_full(bytes)) return has_room();
+    const Instant now = time_now();
+    patient_until = std::min(patient_until, now + checkpoint_patience);
+    if (now >= patient_until) stalled_at_ = dialogue_->synced();
+    if (stalled_at_ == dialogue_->synced() && now >= next_spill_) spill();
+    return has_room();
+  });
+}
+
 bool Driver::look_after() {
   Lock lock(mutex_);
   for (Instant next_word; !ending_;) {
@@ -269,7 +306,7 @@ bool Driver::look_after() {
       if (is_last_thread()) return false;
       const bool is_in_use = now < used_at_ + idle_time;
       if (!is_in_use && dialogue_->needs_job()) dialogue_->hurry();
-      companion_->say_whether_busy(is_in_use || dialogue_->needs_job());
+      companion_->say_whether_busy(is_in_use || users_ != 0 || dialogue_->needs_job());
     }
     if (!is_polled_) turn(true);
     if (!is_polled_ && !ending_ && dialogue_->has_unsent()) {
@@ -292,19 +329,23 @@ Cell* Driver::call(std::uint32_t kind, detail::OwnedParcel arguments, const hint
   auto cell = std::make_unique<RemoteCell>();
   Lock lock(mutex_);
   const auto use = enter();
-  wait(lock, [&] { return dialogue_->has_room(arguments->total_bytes); });
+  await_room(lock, arguments->total_bytes, [&] { return dialogue_->has_room(arguments->total_bytes); });
   cell->called = {++last_id_, kind, site};
   cell->address = {.slot = static_cast<std::uint32_t>(last_id_),
                    .generation = static_cast<std::uint32_t>(last_id_ >> 32)};
   cell->references.store(1, relaxed);
-  for (const Handle& handle : arguments->handles())
+  cell->last_use = last_id_;
+  for (const Handle& handle : arguments->handles()) {
+    if (handle.cell != nullptr) static_cast<RemoteCell*>(handle.cell)->last_use = last_id_;
     inputs.push_back(detail::Access::adopt<future<void>>(handle.cell));
+  }
   dialogue_->call(cell->called, std::move(arguments), wishes);
   // While the socket is full, whoever is waiting for that sends many frames at once.
   const Wire* const wire = dialogue_->wire();
   if (wire == nullptr || wire->unsent_bytes() != 0) return cell.release();
   dialogue_->send();
-  if (wire->unsent_bytes() != 0) is_polled_ ? void(eventfd_write(bell_, 1)) : has_left_over_.notify_one();
+  if (is_polled_ && wire->unsent_bytes() != 0) eventfd_write(bell_, 1);
+  if (!is_polled_ && dialogue_->has_unsent()) has_left_over_.notify_one();
   return cell.release();
 }
 
@@ -314,13 +355,13 @@ void Driver::release(Cell& cell) {
   const std::unique_ptr<RemoteCell> last(static_cast<RemoteCell*>(&cell));
   if (is_forked.load(relaxed) || Lock::is_held_here) return;
   const Lock lock(mutex_);
-  if (!ending_) dialogue_->log({.type = Frame::Type::release, .id = last->called.id});
+  if (!ending_ && !has_sent_close_) dialogue_->release(last->called.id, last->last_use);
 }
 
 detail::OwnedParcel Driver::fetch(Cell& cell, detail::Fingerprinter fingerprinter) {
   Lock lock(mutex_);
   const auto use = enter();
-  wait(lock, [this] { return dialogue_->has_room(0); });
+  await_room(lock, 0, [this] { return !dialogue_->is_log_full(0); });
   const std::uint64_t ticket = dialogue_->ask(static_cast<RemoteCell&>(cell).called, fingerprinter);
   detail::OwnedParcel value;
   wait(
@@ -345,7 +386,7 @@ std::string Driver::close(bool cancels) {
   if (dialogue_ && !ending_ && !cancels) {
     is_closing_ = true;
     wait(lock, [this] { return users_ == 0 || ending_.has_value(); });
-    if (!std::exchange(has_sent_close_, true)) dialogue_->log({.type = Frame::Type::close});
+    if (!std::exchange(has_sent_close_, true)) dialogue_->close();
     wait(lock, [this] { return ending_.has_value(); });
     if (ending_->empty()) ending_ = dialogue_->loss();
   }
@@ -401,9 +442,11 @@ void open_driver(int argc, char** argv) {
     const bool is_on_host = variable(launch::launch_variable) == nullptr;
     if (!is_on_host) unsetenv("TROTH_OUT");  // which the prologue may have set, and `troth link` has taken
     const int status = run_job(argc, argv, nullptr);
+    std::cout.flush();
+    std::clog.flush();
     (void)std::fflush(nullptr);
     if (status == 0 && is_on_host) launch::tell_driver(launch::LinkWord::ended, "");
-    std::exit(status);
+    std::_Exit(status);  // exit handlers and destructors would undo what main() has done
   }
   if (variable(launch::launch_variable) != nullptr) {
     fmt::print(stderr,

@@ -9,6 +9,7 @@
 #include "base/whole_file.hpp"
 #include "launch/driver.hpp"
 #include "launch/launch.hpp"
+#include "runtime/guest/open_files.hpp"
 #include "runtime/guest/seeks.hpp"
 #include "runtime/guest/standard_input.hpp"
 
@@ -92,6 +93,7 @@ json read_prologue() {
     bytes = read_whole_file(launch["inputs"][launch::prologue_input].get<std::string>());
   } else {
     fcntl(launch::driver_descriptor, F_SETFD, FD_CLOEXEC);
+    note_own_descriptor(launch::driver_descriptor);
     bytes = read_whole_file(path_of(launch::prologue_descriptor));
     close(launch::prologue_descriptor);
   }

@@ -28,11 +28,18 @@ using Source = FileCall::Source;
 // Of all files together. With the rest of the record, they must fit in an input that each machine copies.
 constexpr std::size_t most_copied_bytes = std::size_t{32} << 20;
 
+struct Log {
+  int descriptor;
+  std::pair<dev_t, ino_t> stand_in;
+  std::string path;
+};
+
 struct Journal {
   std::mutex mutex;
   std::vector<FileCall> recorded;
   std::size_t copied_bytes = 0;
   std::map<std::pair<std::string, std::string>, std::deque<FileCall>> to_repeat;
+  std::vector<Log> logs;
   void (*refuse)(const std::string&) = nullptr;  // null in the driver
 };
 
@@ -84,6 +91,12 @@ class Watch {
     errno = cause;
   }
 
+  void note_log(int descriptor) const {
+    std::error_code removed;
+    const std::lock_guard hold(journal_->mutex);
+    journal_->logs.push_back({descriptor, file_of(descriptor), std::filesystem::absolute(path_, removed)});
+  }
+
   [[noreturn]] void refuse(std::string_view why) const {
     journal_->refuse(
         fmt::format("the program opens '{}' before it makes its driver, and {}; open it later, and pass what "
@@ -125,7 +138,7 @@ void describe_open(FileCall& call, Journal& all, int descriptor, int flags) {
   if (fstat(descriptor, &status) != 0 || (flags & O_PATH) != 0 || (flags & O_TMPFILE) == O_TMPFILE) return;
   const bool reads = (flags & O_ACCMODE) != O_WRONLY;
   if (S_ISREG(status.st_mode) && !reads) {
-    if ((flags & O_APPEND) == 0) call.source = (flags & (O_TRUNC | O_EXCL)) != 0 ? Source::log : Source::copy;
+    call.source = (flags & (O_APPEND | O_TRUNC | O_EXCL)) != 0 ? Source::log : Source::copy;
     return;
   }
   if (S_ISREG(status.st_mode) && all.copied_bytes + status.st_size <= most_copied_bytes) {
@@ -146,14 +159,14 @@ void describe_open(FileCall& call, Journal& all, int descriptor, int flags) {
   }
 }
 
-// `open(path, dropped_flags, added_flags)` returns what the program is to get, or `failure`.
+// `open(path, dropped_flags)` returns what the program is to get, or `failure`.
 template <class Opened, class Open, class DescriptorOf>
 Opened open_as_driver(const char* path, int flags, Opened failure, const Open& open,
                       const DescriptorOf& descriptor_of) {
   const Watch watch("open", path);
   const std::optional<FileCall> call = watch.earlier();
   if (!call || (call->error == 0 && call->source == Source::own)) {
-    Opened opened = open(path, 0, 0);
+    Opened opened = open(path, 0);
     watch.note(opened != failure,
                [&](FileCall& made, Journal& all) { describe_open(made, all, descriptor_of(opened), flags); });
     return opened;
@@ -162,19 +175,17 @@ Opened open_as_driver(const char* path, int flags, Opened failure, const Open& o
   constexpr int of_new_files = O_TRUNC | O_EXCL | O_NOFOLLOW | O_DIRECT;
   if (call->source == Source::none) watch.refuse("only one process can read a pipe or a terminal");
   if (call->source == Source::in_place) {
-    if (stamp_of(call->bytes) == call->stamp) return open(call->bytes.c_str(), of_new_files, 0);
+    if (stamp_of(call->bytes) == call->stamp) return open(call->bytes.c_str(), of_new_files);
     watch.refuse(
         fmt::format("a process that runs tasks does not find {} as it was then (folders, and files "
                     "beyond {} MiB in all, are not sent)",
                     call->bytes, most_copied_bytes >> 20));
   }
-  if (Opened opened = call->source == Source::log ? open(path, of_new_files, O_APPEND) : failure;
-      opened != failure)
-    return opened;
   const int copy = memfd_create("prologue", MFD_CLOEXEC);
   const bool is_whole = write(copy, call->bytes.data(), call->bytes.size()) == std::ssize(call->bytes);
-  Opened opened = is_whole ? open(path_of(copy).c_str(), of_new_files, 0) : failure;
+  Opened opened = is_whole ? open(path_of(copy).c_str(), of_new_files) : failure;
   if (opened == failure) watch.refuse("a process that runs tasks cannot make its copy");
+  if (call->source == Source::log) watch.note_log(descriptor_of(opened));
   close(copy);
   return opened;
 }
@@ -186,8 +197,8 @@ std::FILE* (*library_freopen)(const char*, const char*, std::FILE*) = nullptr;
 DIR* (*library_opendir)(const char*) = nullptr;
 
 int open_file(int folder, const char* path, int flags, mode_t mode) {
-  const auto open = [&](const char* name, int dropped, int added) {
-    const int with = (flags & ~dropped) | added;
+  const auto open = [&](const char* name, int dropped) {
+    const int with = flags & ~dropped;
     return library_openat != nullptr ? library_openat(folder, name, with, mode)
                                      : static_cast<int>(syscall(SYS_openat, folder, name, with, mode));
   };
@@ -206,10 +217,9 @@ std::FILE* open_stream(const char* path, const char* mode, std::FILE* stream) {
                      : *mode == 'r' ? O_RDONLY
                                     : O_WRONLY) |
                     (*mode == 'w' ? O_TRUNC : 0) | (*mode == 'a' ? O_APPEND : 0);
-  const auto open = [&](const char* name, int dropped, int added) {
+  const auto open = [&](const char* name, int dropped) {
     std::string other = mode;
     if (dropped != 0 && letters.find('x') != std::string_view::npos) other.erase(letters.find('x'), 1);
-    if (added != 0) other.front() = 'a';
     return stream != nullptr ? library_freopen(name, other.c_str(), stream)
                              : library_fopen(name, other.c_str());
   };
@@ -219,7 +229,7 @@ std::FILE* open_stream(const char* path, const char* mode, std::FILE* stream) {
 std::FILE* open_new_stream(const char* path, const char* mode) { return open_stream(path, mode, nullptr); }
 
 DIR* open_folder(const char* path) {
-  const auto open = [](const char* name, int, int) { return library_opendir(name); };
+  const auto open = [](const char* name, int) { return library_opendir(name); };
   return open_as_driver<DIR*>(path, O_RDONLY | O_DIRECTORY, nullptr, open, dirfd);
 }
 
@@ -336,6 +346,13 @@ std::vector<FileCall> end_file_calls() {
   if (ended == nullptr) return {};
   const std::lock_guard hold(ended->mutex);
   ended->to_repeat.clear();
+  if (!ended->logs.empty()) (void)std::fflush(nullptr);
+  for (const auto& [descriptor, stand_in, path] : ended->logs) {
+    const int file =
+        file_of(descriptor) == stand_in ? open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC) : -1;
+    if (file >= 0) copy_over(file, descriptor);
+    close(file);
+  }
   return std::exchange(ended->recorded, {});
 }
 

@@ -12,7 +12,7 @@ struct FileCall {
   enum class Source {
     own,       // whatever it finds there itself
     copy,      // of `bytes`, which is the process's own
-    log,       // the end of the file, which the driver has emptied already
+    log,       // nothing while the prologue writes what the driver has written, and then the file's end
     in_place,  // a folder or a large file, at the full path in `bytes`, which must still have the `stamp`
     none,      // a pipe or a terminal, which only one process can read
   };

@@ -72,7 +72,7 @@ Cell& Remotes::find(std::uint64_t id) {
   return lost;
 }
 
-void Remotes::call(Arrival& arrival) {
+Address Remotes::call(Arrival& arrival) {
   const Frame& frame = arrival.frame;
   std::ranges::transform(arrival.handles, arrival.parcel->handles().begin(), [this](const NamedHandle& each) {
     return Handle{each.id != 0 ? &find(each.id) : nullptr, each.role, each.is_small[0] != 0};
@@ -82,17 +82,19 @@ void Remotes::call(Arrival& arrival) {
       caller_, static_cast<std::uint32_t>(frame.id), std::exchange(is_new_segment_, false), frame.kind,
       *std::exchange(arrival.parcel, nullptr), arrival.wishes, line_of(frame.site));
   add_name({.id = frame.id}, result);
+  return result->address;
 }
 
-void Remotes::apply(Arrival& arrival) {
+Address Remotes::apply(Arrival& arrival) {
   const Frame& frame = arrival.frame;
   ++state_.position;
-  if (frame.type == Frame::Type::call) call(arrival);
+  if (frame.type == Frame::Type::call) return call(arrival);
   if (frame.type == Frame::Type::release) drop_name(frame.id);
   // What is left of an older past might be computed again, with nothing to compare it with.
   if (frame.type == Frame::Type::skip || frame.type == Frame::Type::close) drop_all();
   if (frame.type == Frame::Type::skip) state_.position = frame.number;
   if (frame.type == Frame::Type::close) is_closed_ = true;
+  return {};
 }
 
 void Remotes::commit() {

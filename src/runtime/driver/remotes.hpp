@@ -28,7 +28,8 @@ class Remotes {
   [[nodiscard]] std::uint64_t position_at(Epoch epoch);
 
   // Takes the frames of the log, and `skip`. A batch of them ends with commit().
-  void apply(Arrival& arrival);
+  // For a call, it returns the address of the result.
+  Address apply(Arrival& arrival);
   void commit();
   // With a reference.
   [[nodiscard]] Cell& find(std::uint64_t id);
@@ -48,7 +49,7 @@ class Remotes {
   void add_name(const State& state, Cell* value);
   void drop_name(std::uint64_t id);
   void drop_all();
-  void call(Arrival& arrival);
+  Address call(Arrival& arrival);
 
   Worker& context_;
   Domain& domain_;

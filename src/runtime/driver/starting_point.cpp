@@ -158,6 +158,11 @@ StartingPoint::StartingPoint(Prologue prologue)
   for (int each = 0; rlimit & limit : limits_) getrlimit(each++, &limit);
 }
 
+std::string StartingPoint::scratch_folder() const {
+  const std::string chosen = value_in(variables_, "TMPDIR");
+  return fs::path(folder_name_) / (chosen.empty() ? "/var/tmp" : chosen);
+}
+
 std::string StartingPoint::find_troth_command() const {
   if (std::string chosen = value_in(variables_, "TROTH_COMMAND"); !chosen.empty()) return chosen;
   std::istringstream folders(fs::read_symlink(own_program).parent_path().string() + ':' +

@@ -14,6 +14,8 @@ class StartingPoint {
   explicit StartingPoint(Prologue prologue);
 
   [[nodiscard]] bool is_on_cluster() const { return !cluster_.empty(); }
+  // Not /tmp, which is often in memory.
+  [[nodiscard]] std::string scratch_folder() const;
   // Starts a node or `troth link`, with `socket` as its launch::driver_descriptor. Throws troth::error.
   [[nodiscard]] pid_t start_companion(int socket) const;
 

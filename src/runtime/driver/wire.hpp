@@ -23,6 +23,7 @@ struct Frame {
     skip,    // the log before position `number` is lost
     hello,   // from the desk: it is at position `number`, and `id` is its hash_of_kinds()
     synced,  // a checkpoint has the log up to position `number`
+    credit,  // it takes `number` calls in all on this line
     value,   // these two answer the get with the ticket `number`
     failure,
   };

@@ -15,6 +15,8 @@ namespace {
 
 enum class Use : std::uint8_t { shared, read, written, indivisible };
 
+constinit int own_descriptor = -1;
+
 // To open the file and close it would drop this process's locks on it.
 bool can_open_again(int descriptor, int mode) {
   const int rights = (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);
@@ -46,9 +48,12 @@ Use use_of(int descriptor) {
 
 }  // namespace
 
+void note_own_descriptor(int descriptor) { own_descriptor = descriptor; }
+
 OpenFiles::OpenFiles(const launch::Launch& launch) {
   for (const int descriptor : open_descriptors()) {
-    if (descriptor <= STDERR_FILENO || descriptor == launch.control_fd || descriptor == launch.listener_fd)
+    if (descriptor <= STDERR_FILENO || descriptor == launch.control_fd || descriptor == launch.listener_fd ||
+        descriptor == own_descriptor)
       continue;
     const Use use = use_of(descriptor);
     if (use == Use::read) read_.push_back(descriptor);

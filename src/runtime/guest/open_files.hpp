@@ -8,6 +8,9 @@
 
 namespace troth::runtime {
 
+// For one descriptor of Troth's own that no Launch names.
+void note_own_descriptor(int descriptor);
+
 class OpenFiles {
  public:
   OpenFiles() = default;

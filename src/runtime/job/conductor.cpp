@@ -47,6 +47,18 @@ Dealings dealings_of_all(const Words& each) {
   return all;
 }
 
+// The promise may have been freed.
+bool is_unset_at_home(const Domain& domain, const Address& address) {
+  if (!domain.made_and_houses(address)) {
+    const LockedLink link = domain.links.index.find(address);
+    return link && !link.cell().away && !link.cell().is_set();
+  }
+  const Cell* const cell = domain.cells.at(address.slot);
+  return cell != nullptr && !cell->is_set() && (cell->references.load() & ~linked_bit) != 0 &&
+         racy_load(cell->address.generation) == address.generation &&
+         racy_load(cell->address.creator) == address.creator;
+}
+
 std::string deadlock_message(const std::string& lines, std::uint64_t tasks) {
   std::set<std::string> named;
   std::istringstream in(lines);
@@ -98,9 +110,15 @@ Conductor::Conductor(Worker& context, Host& host, Messenger& messenger, Claims& 
   waves_.on(Inquiry::busy, {.answer = [this] {
               return Answer{{is_idle() ? 0U : 1U, sweeper_.has_gate() ? 1U : 0U}};
             }});
-  waves_.on(Inquiry::driver, {.answer = [this] {
-              return Answer{.sums = work().sums, .libraries = host_.opened_libraries()};
-            }});
+  const auto results = std::make_shared<Words>();
+  waves_.on(Inquiry::driver, {[=](const Words& question) { *results = question; },
+                              [this, results] {
+                                Answer answer{.sums = work().sums, .libraries = host_.opened_libraries()};
+                                for (const Address& each : rows_in<Address>(*results)) {
+                                  if (is_unset_at_home(domain_, each)) add_row(answer.items, each);
+                                }
+                                return answer;
+                              }});
   waves_.on(Inquiry::cancel, {.begin = [this](const Words&) { checkpoints_.cancel(); }});
   waves_.on(Inquiry::tables, {.answer = [this] { return Answer{{sweeper_.close_tables() ? 1U : 0U}}; }});
   // First only the domains that hold one of the program's own promises answer, and then all.
@@ -136,10 +154,16 @@ void Conductor::start(std::uint64_t restored_tasks) {
   next_wave_ = {};
 }
 
-void Conductor::look_for_driver(std::function<void(std::int64_t)> then) {
-  waves_.ask(Inquiry::driver, {}, [this, then = std::move(then)](const Answer& all) {
+void Conductor::look_for_driver(const std::vector<Address>& results, std::function<void(DriverCensus)> then) {
+  Words question;
+  for (const Address& each : results) add_row(question, each);
+  waves_.ask(Inquiry::driver, question, [this, then = std::move(then)](const Answer& all) {
     const std::string conflict = all.libraries.conflict();
-    conflict.empty() ? then(static_cast<std::int64_t>(all.sums[unfinished])) : domain_.fail(conflict);
+    if (!conflict.empty()) return domain_.fail(conflict);
+    // The domains count at different moments, so a sum may be below 0.
+    const auto count = [](std::uint64_t sum) { return static_cast<std::int64_t>(sum) < 0 ? 0 : sum; };
+    then({rows_in<Address>(all.items), count(all.sums[unfinished]),
+          count(all.sums[sent] - all.sums[received])});
   });
 }
 
@@ -320,6 +344,7 @@ void Conductor::on_quiet(const Answer& answer) {
   if (awaits_driver(answer.sums[unfinished])) return;
   if (const std::uint64_t stuck = answer.sums[unfinished]; stuck != 0 || (!finishing() && !root_->is_set())) {
     domain_.driver.is_being_judged = true;
+    domain_.driver.quiet_since.store(0);
     return waves_.ask(Inquiry::tables, {}, [=, this](const Answer& dropped) {
       domain_.driver.is_being_judged = dropped.sums[0] == 0;
       dropped.sums[0] != 0 ? look_again() : report_deadlock(stuck);
@@ -338,13 +363,14 @@ void Conductor::on_quiet(const Answer& answer) {
   error_rounds_.find_unread([this](const UnreadErrors& unread) { finish(unread); });
 }
 
-// A driver may yet ask its tables, so they are closed only if a get has been waiting in a quiet job.
+// A driver may yet ask its tables, so they are closed only if the desk has found a get's promise unset since
+// the job fell quiet. That it has not answered shows nothing, since it may be paused or slow.
 bool Conductor::awaits_driver(std::uint64_t stuck) {
   if (!domain_.attempt.is_driven || finishing() || root_->is_set()) return false;
-  const Instant awaited = domain_.driver.awaited_since.load();
-  if (stuck != 0 && awaited != Instant{} && std::exchange(awaited_when_quiet_, awaited) == awaited)
-    return false;
-  domain_.driver.is_idle.store(awaited == Instant{});
+  DriverSide& side = domain_.driver;
+  if (side.quiet_since.load() == 0) side.quiet_since.store(++quiet_waves_);
+  if (stuck != 0 && side.unset_since.load() == side.quiet_since.load()) return false;
+  side.is_idle.store(!side.is_awaited.load());
   next_wave_ = domain_.clock.now() + patient_gap;
   return true;
 }

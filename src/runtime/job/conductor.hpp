@@ -54,8 +54,8 @@ class Conductor {
   void start(std::uint64_t restored_tasks);
 
   // One at a time. The job fails if two domains have opened different copies of a library. Otherwise `then`
-  // gets the count of all unfinished tasks.
-  void look_for_driver(std::function<void(std::int64_t)> then);
+  // is called.
+  void look_for_driver(const std::vector<Address>& results, std::function<void(DriverCensus)> then);
 
   void tend(Instant now);
   ErrorRounds& error_rounds() { return error_rounds_; }
@@ -115,7 +115,7 @@ class Conductor {
   bool awaits_frees_ = false;  // the last pieces were dropped after the present waves began
   Instant started_at_;
   Instant result_at_;
-  Instant awaited_when_quiet_;
+  std::uint64_t quiet_waves_ = 0;
   Instant next_look_for_trials_ = Instant::max();
   Instant next_look_ = Instant::max();  // for tasks that have outlasted the root's value
   Instant next_wave_ = Instant::max();

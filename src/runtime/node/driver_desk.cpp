@@ -16,9 +16,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t longest_batch = 64;
-// A driver is held back once it is this many calls ahead of the workers, by whichever allows more.
-constexpr std::int64_t most_calls_ahead = 4096;
-constexpr std::int64_t calls_ahead_of_each_worker = 8;
 // After any news the desk stays awake for this long. Then it looks for a value ever less often.
 constexpr Duration spin_time = 100us;
 constexpr int wait_in_naps = 8;
@@ -36,7 +33,8 @@ struct DriverDesk::Line {
   Line(DriverDesk& desk, int socket)
       : context(desk.domain_),
         wire(socket, std::bind_front(&DriverDesk::allocate, &desk, std::ref(*this)),
-             [this](Parcel& parcel) { context.release(parcel); }) {}
+             [this](Parcel& parcel) { context.release(parcel); }),
+        earlier_calls(desk.credit_.calls()) {}
   ~Line() {
     for (std::list<Get>* const list : {&gets, &answered}) forget(*list);
     for (const Arrival& arrival : batch) {
@@ -55,6 +53,8 @@ struct DriverDesk::Line {
 
   ThreadContext context;
   Wire wire;
+  const std::uint64_t earlier_calls;
+  std::uint64_t told_allowed = 0;
   std::vector<Arrival> batch;
   std::list<Get> gets;
   std::list<Get> answered;  // whose values the wire may still be reading
@@ -63,7 +63,10 @@ struct DriverDesk::Line {
 };
 
 DriverDesk::DriverDesk(const launch::Launch& launch, Domain& domain, Threads& threads)
-    : launch_(launch), domain_(domain), threads_(threads) {
+    : launch_(launch),
+      domain_(domain),
+      threads_(threads),
+      credit_(std::uint64_t{domain.attempt.topology.domains()} * domain.scheduler.workers()) {
   bell_ = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   if (!has_keeper()) drivers_exit_ = open_exit_watch(launch::pid_of_driver());
   if (has_keeper()) {
@@ -96,9 +99,12 @@ void DriverDesk::note_synced(Epoch epoch) {
 
 void DriverDesk::rest(int socket, short events, Duration longest) const {
   const timespec timeout{longest / 1s, (longest % 1s).count()};
-  std::array<pollfd, 3> watched{{{bell_, POLLIN, 0}, {drivers_exit_, POLLIN, 0}, {socket, events, 0}}};
+  std::array<pollfd, 4> watched{{{bell_, POLLIN, 0},
+                                 {drivers_exit_, POLLIN, 0},
+                                 {has_keeper() ? -1 : launch::driver_descriptor, POLLRDHUP, 0},
+                                 {socket, events, 0}}};
   ppoll(watched.data(), watched.size(), &timeout, nullptr);
-  if (watched[1].revents != 0) leave_with_driver();
+  if (watched[1].revents != 0 || watched[2].revents != 0) leave_with_driver();
   if (eventfd_t rings = 0; watched[0].revents != 0) eventfd_read(bell_, &rings);
 }
 
@@ -127,10 +133,13 @@ void DriverDesk::run() {
     Line line(*this, socket);
     line.wire.put({.type = Frame::Type::hello, .id = hash_of_kinds(), .number = remotes_->position()});
     serve(line);
-    domain_.driver.awaited_since.store({});
-    if (remotes_->is_closed() || stops_.load()) return;
+    domain_.driver.is_awaited.store(false);
+    domain_.driver.unset_since.store(0);
+    if (remotes_->is_closed() || stops_.load()) break;
     if (!has_keeper()) leave_with_driver();
   }
+  // Its last calls must not outlive the driver either.
+  while (!has_keeper() && !stops_.load()) rest(-1, 0, 1s);
 }
 
 void DriverDesk::serve(Line& line) {
@@ -138,6 +147,7 @@ void DriverDesk::serve(Line& line) {
   for (Instant news_at; !wire.is_closed() && !remotes_->is_closed() && !stops_.load();) {
     const bool has_taken = take_frames(line);
     const Instant now = domain_.clock.now();
+    const Instant next_census = give_credit(line, now);
     if (answer_gets(line) || has_taken) news_at = now;
     if (const Epoch synced = synced_.load(); std::exchange(line.told_synced, synced) != synced)
       wire.put({.type = Frame::Type::synced, .number = remotes_->position_at(synced)});
@@ -152,19 +162,23 @@ void DriverDesk::serve(Line& line) {
     const bool holds_back = wire.lacks_room() || !line.batch.empty();
     const Duration nap = std::min((now - news_at) / wait_in_naps, longest_nap);
     rest(wire.socket(), static_cast<short>((holds_back ? 0 : POLLIN) | (is_flushed ? 0 : POLLOUT)),
-         awaits_value || holds_back ? nap : 1s);
+         std::clamp<Duration>(next_census - now, {}, awaits_value || holds_back ? nap : 1s));
   }
 }
 
-// Its calls wait only for earlier ones, unless they wait for messages.
-bool DriverDesk::is_ahead_of_workers() {
-  const std::int64_t workers = std::int64_t{domain_.attempt.topology.domains()} * domain_.scheduler.workers();
-  const std::int64_t most = std::max(most_calls_ahead, workers * calls_ahead_of_each_worker);
-  if (asked_ == cleared_.load()) {
-    if (unfinished_.load() < most / 2 || domain_.driver.is_idle.load()) calls_behind_ = calls_at_wave_;
-    if (calls_ - calls_behind_ >= most / 4 && domain_.clock.now() >= wave_at_ + longest_nap) begin_wave();
+Instant DriverDesk::give_credit(Line& line, Instant now) {
+  if (census_ != 0 && census_ <= cleared_.load()) {
+    census_ = 0;
+    // Its calls wait only for earlier ones, unless they wait for messages.
+    credit_.end_census(domain_.driver.is_idle.load() ? DriverCensus{} : found_);
   }
-  return calls_ - calls_behind_ >= most;
+  if (std::exchange(line.told_allowed, credit_.allowed()) != credit_.allowed())
+    line.wire.put({.type = Frame::Type::credit, .number = credit_.allowed() - line.earlier_calls});
+  if (census_ != 0 || asked_ != cleared_.load()) return Instant::max();  // its end rings the bell
+  if (now < credit_.next_census()) return credit_.next_census();
+  begin_wave(credit_.begin_census(now));
+  census_ = asked_;
+  return Instant::max();
 }
 
 bool DriverDesk::take_frames(Line& line) {
@@ -174,7 +188,7 @@ bool DriverDesk::take_frames(Line& line) {
     bytes += arrival->parcel != nullptr ? arrival->parcel->total_bytes : 0;
     line.batch.push_back(std::move(*arrival));
   }
-  if (line.batch.empty() || is_ahead_of_workers()) return false;
+  if (line.batch.empty()) return false;
   // While a worker is awake the agent looks every tick, and only what is to be sent needs it sooner.
   const bool needs_agent = !domain_.alone() || domain_.scheduler.all_asleep();
   while (!threads_.try_with_housekeeper([&](Housekeeper& housekeeper) { apply(line, housekeeper); })) {
@@ -187,19 +201,19 @@ bool DriverDesk::take_frames(Line& line) {
 
 void DriverDesk::apply(Line& line, Housekeeper& housekeeper) {
   if (domain_.driver.is_being_judged) return;
+  domain_.driver.quiet_since.store(0);
   const std::uint64_t before = remotes_->position();
   for (Arrival& arrival : line.batch) {
     const Frame& frame = arrival.frame;
     if (frame.type == Frame::Type::get) {
       remotes_->note_await();
-      line.gets.push_back({frame.number, &remotes_->find(frame.id), domain_.clock.now()});
+      line.gets.push_back({frame.number, &remotes_->find(frame.id)});
     } else if (frame.type == Frame::Type::hurry) {
       housekeeper.hurry_checkpoint();
-    } else {
-      remotes_->apply(arrival);
+    } else if (const Address result = remotes_->apply(arrival); frame.type == Frame::Type::call) {
+      credit_.note_call(frame.id, result);
+      domain_.driver.is_idle.store(false, relaxed);
     }
-    if (frame.type == Frame::Type::call) ++calls_;
-    if (frame.type == Frame::Type::call) domain_.driver.is_idle.store(false, relaxed);
   }
   line.batch.clear();
   if (remotes_->position() != before) remotes_->commit();
@@ -230,31 +244,34 @@ Parcel* DriverDesk::allocate(Line& line, const detail::ParcelShape& shape,
 }
 
 // The value may lie in another domain, or on the disk.
-void DriverDesk::bring(Line& line, Get& get) {
+bool DriverDesk::bring(Line& line, Get& get) {
   Cell& cell = *get.cell;
   get.value = line.context.pin(cell);
-  if (get.value != nullptr || (cell.away ? cell.wanted.load() : !cell.is_set())) return;
+  if (get.value != nullptr) return false;
+  if (cell.away ? cell.wanted.load() : !cell.is_set()) return true;
   // A proxy that knows its size has had to decline its copy, or has lost it.
   const std::size_t bytes = cell.value_bytes.load(relaxed);
   if (bytes >= Budget::notable_bytes && !domain_.budget.has_room_for_copy(bytes)) {
     if (!get.room) get.room.emplace(domain_);
-    if (get.room->ask(bytes + domain_.budget.limit() / 8)) return;
+    if (get.room->ask(bytes + domain_.budget.limit() / 8)) return false;
     domain_.driver.insisted.store(&cell);
   }
   if (cell.away) {
-    threads_.with_housekeeper([&](Housekeeper& each) { each.context().want(cell, INT64_MIN + 1); });
+    threads_.with_housekeeper([&](Housekeeper& each) {
+      domain_.driver.quiet_since.store(0);
+      each.context().want(cell, INT64_MIN + 1);
+    });
   } else if (!is_evictable(*cell.value) || BlockStore(line.context).pin(*cell.value)) {
     get.value = cell.value;
   }
+  return false;
 }
 
-void DriverDesk::begin_wave() {
+void DriverDesk::begin_wave(const std::vector<Address>& results) {
   ++asked_;
-  calls_at_wave_ = calls_;
-  wave_at_ = domain_.clock.now();
-  threads_.with_housekeeper([this](Housekeeper& housekeeper) {
-    housekeeper.look_for_driver([this](std::int64_t unfinished) {
-      unfinished_.store(unfinished);
+  threads_.with_housekeeper([&](Housekeeper& housekeeper) {
+    housekeeper.look_for_driver(results, [this](DriverCensus found) {
+      found_ = std::move(found);
       cleared_.fetch_add(1);
       eventfd_write(bell_, 1);
     });
@@ -264,19 +281,21 @@ void DriverDesk::begin_wave() {
 
 bool DriverDesk::answer_gets(Line& line) {
   bool has_news = false;
-  Instant awaited_since{};
+  bool is_awaited = false;
+  bool finds_unset = false;
+  const std::uint64_t quiet_since = domain_.driver.quiet_since.load();
   for (auto next = line.gets.begin(); next != line.gets.end();) {
     const auto get = next++;
     if (get->value == nullptr) {
       // A final cut may lack what comes during a pause, and nothing should have to be computed again for
       // that.
-      if (!domain_.scheduler.is_paused()) bring(line, *get);
-      if (get->value == nullptr && awaited_since == Instant{}) awaited_since = get->since;
+      if (!domain_.scheduler.is_paused() && bring(line, *get)) finds_unset = true;
+      if (get->value == nullptr) is_awaited = true;
       if (get->value == nullptr) continue;
       if (domain_.driver.insisted.load(relaxed) == get->cell) domain_.driver.insisted.store(nullptr);
       get->clearance = has_keeper() ? asked_ + 1 : 0;
     }
-    if (get->clearance > asked_ && asked_ == cleared_.load()) begin_wave();
+    if (get->clearance > asked_ && asked_ == cleared_.load() && census_ == 0) begin_wave();
     if (get->clearance > cleared_.load()) continue;
     if (const char* const misuse = has_keeper() ? nullptr : domain_.attempt.misuse_of_input())
       domain_.fail(misuse);
@@ -292,7 +311,8 @@ bool DriverDesk::answer_gets(Line& line) {
     line.answered.splice(line.answered.end(), line.gets, get);
     has_news = true;
   }
-  domain_.driver.awaited_since.store(awaited_since, relaxed);
+  domain_.driver.is_awaited.store(is_awaited, relaxed);
+  domain_.driver.unset_since.store(finds_unset ? quiet_since : 0, relaxed);
   return has_news;
 }
 

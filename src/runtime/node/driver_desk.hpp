@@ -8,6 +8,7 @@
 #include <list>
 
 #include "launch/launch.hpp"
+#include "runtime/driver/call_credit.hpp"
 #include "runtime/driver/remotes.hpp"
 #include "runtime/node/threads.hpp"
 
@@ -29,7 +30,6 @@ class DriverDesk {
   struct Get {
     std::uint64_t ticket = 0;
     Cell* cell = nullptr;
-    Instant since{};
     Parcel* value = nullptr;      // pinned, once it has come
     std::uint64_t clearance = 0;  // the wave that it then waits for
     std::optional<RoomRequest> room{};
@@ -46,9 +46,11 @@ class DriverDesk {
   bool answer_gets(Line& line);
   void apply(Line& line, Housekeeper& housekeeper);
   Parcel* allocate(Line& line, const detail::ParcelShape& shape, std::span<const std::uint64_t> sizes);
-  void bring(Line& line, Get& get);
-  void begin_wave();
-  [[nodiscard]] bool is_ahead_of_workers();
+  // Returns whether only the setting of its promise is lacking.
+  bool bring(Line& line, Get& get);
+  void begin_wave(const std::vector<Address>& results = {});
+  // Returns when it next needs to be called.
+  Instant give_credit(Line& line, Instant now);
   void rest(int socket, short events, Duration longest) const;
 
   const launch::Launch& launch_;
@@ -58,13 +60,11 @@ class DriverDesk {
   int listener_ = -1;
   int bell_ = -1;
   int drivers_exit_ = -1;  // without a keeper, since its children may have its end of the line
-  std::int64_t calls_ = 0;
-  std::int64_t calls_at_wave_ = 0;
-  std::int64_t calls_behind_ = 0;  // before the last wave that found few tasks unfinished
-  Instant wave_at_;
-  std::uint64_t asked_ = 0;  // this and the next count waves
+  CallCredit credit_;
+  std::uint64_t census_ = 0;  // the wave that is one, or 0
+  std::uint64_t asked_ = 0;   // this and the next count waves
   std::atomic<std::uint64_t> cleared_{0};
-  std::atomic<std::int64_t> unfinished_{0};  // as the last found
+  DriverCensus found_;  // by the last, once that is cleared
   std::atomic<Epoch> synced_{0};
   std::atomic<bool> stops_{false};
   std::thread thread_;

@@ -65,8 +65,8 @@ class Housekeeper {
   [[nodiscard]] Worker& context() { return context_; }
   [[nodiscard]] bool has_started() const { return conductor_.has_started(); }
   void spawn_root() { conductor_.spawn_root(); }
-  void look_for_driver(std::function<void(std::int64_t)> then) {
-    conductor_.look_for_driver(std::move(then));
+  void look_for_driver(const std::vector<Address>& results, std::function<void(DriverCensus)> then) {
+    conductor_.look_for_driver(results, std::move(then));
   }
   void hurry_checkpoint() { checkpointer_.hurry(); }
 

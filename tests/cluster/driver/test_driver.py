@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 from typing import Any
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
@@ -281,6 +282,23 @@ class RerunsTest(DriverTest):
         self.assertIn("differs", self.ask("get time+"))
         self.end()
         self.wait(job, "cancelled")
+
+    def test_only_machines_that_round_as_a_returned_value_did_may_compute_it_again(self) -> None:
+        for count in range(1, 4):
+            self.environment["TZ"] = f"ZONE{count}"
+            self.up(count)
+        job = self.connect(TROTH_CHECKPOINT_MS=600_000, TROTH_SUBMIT="--machines 1 --keeper-env TZ")
+        self.order(f"await {self.release_file} 0")
+        self.say(f"get {self.release_file}")
+        root = self.root(job)
+        zone = (Path("/proc") / str(root["keeper_pid"]) / "environ").read_text().split("TZ=ZONE")[1][0]
+        self.kill_machines(root["name"])
+        eventually("another machine is refused", lambda: "time_zone" in str(self.job(job)["history"]))
+        self.environment["TZ"] = f"ZONE{zone}"
+        self.troth("up")
+        self.release()
+        self.assertEqual((self.hear(), self.ask("get first")), ("1", "55"))
+        self.end()
 
     def test_a_value_that_a_checkpoint_has_is_not_computed_again(self) -> None:
         self.up(2)

@@ -38,7 +38,8 @@ std::string take(const std::string& verb, const std::string& name, const char* p
   if (verb == "enter") return std::to_string(chdir(name.c_str()));
   if (verb == "remove") return std::to_string(std::remove(name.c_str()));
   if (verb == "list") return std::to_string(std::distance(std::filesystem::directory_iterator(name), {}));
-  if (verb == "log") std::ofstream(name) << "";
+  if (verb == "log") *new std::ofstream(name) << "header" << std::endl;
+  if (verb == "guard") (void)std::atexit([] { std::cerr << "guard\n"; });
   if (verb == "extend") {
     setenv(name.c_str(), (std::getenv(name.c_str()) + std::string("+")).c_str(), 1);
     return std::getenv(name.c_str());
@@ -58,6 +59,7 @@ int main(int argc, char** argv) try {
   troth::driver cluster(argc, argv);
   if (const char* const command = std::getenv("AFTERWARDS"); command != nullptr && std::system(command) != 0)
     return 2;
+  const std::filesystem::path first_folder = std::filesystem::current_path();
   setenv("WORD", "late", 1);
   unsetenv("TROTH_CLUSTER");
   if (chdir("/") != 0) return 2;
@@ -66,6 +68,9 @@ int main(int argc, char** argv) try {
     if (verb == "rest") std::cout << cluster.call<rest>().get() << '\n';
     if (verb == "threads") std::cout << cluster.call<threads>().get() << '\n';
     if (verb == "emit") cluster.call<emit>(name);
+    if (verb != "abandon") continue;
+    while (!std::filesystem::exists(first_folder / "field")) usleep(5000);
+    std::exit(3);
   }
   troth::driver::finish();
 } catch (const troth::error& error) {

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import unittest
 from pathlib import Path
 from typing import Any
@@ -90,6 +91,13 @@ class PrologueTest(ProcessTest):
                               self.ended([READER, step], place, 1, input="piped").stderr)
             self.assertIn("standard input only if", self.ended([READER, "rest"], place, 1, input="piped").stderr)
 
+    def test_the_line_to_the_driver_is_no_open_socket_of_the_programs(self) -> None:
+        self.assertEqual(self.ended([READER], {"TROTH_NODES": "2", "TROTH_WORKERS": "1"}).stderr, "")
+
+    def test_only_main_runs_the_exit_handlers(self) -> None:
+        self.assertEqual(self.ended([READER, "guard"], {}).stderr, "guard\n")
+        self.assertEqual(self.ended([*DRIVE, "--", READER, "guard"], {}).stderr, "guard\n")
+
     def test_an_emitted_file_spares_one_that_an_argument_names(self) -> None:
         for place in self.places():
             field = self.write("field", "measured")
@@ -145,8 +153,47 @@ class EndingTest(ProcessTest):
         eventually("it sleeps", lambda: Path(f"/proc/{pid}/stat").read_text().split()[2] == "S")
         os.kill(pid, signal.SIGTERM)
 
+    def test_no_task_outlives_a_driver_on_this_host(self) -> None:
+        self.assertEqual(self.begin("throw", {}).wait(PATIENCE_SECONDS), 3)
+        self.assertEqual(self.processes(), [])
+        driver = self.begin("finish", {})
+        eventually("the desk has the last frame", lambda: len(self.processes()) == 2)
+        time.sleep(0.5)
+        self.interrupt_wait(driver.pid)
+        eventually("the node has gone", lambda: not self.processes())
+
+    def test_a_job_is_cancelled_when_the_cluster_returns_that_was_down_as_its_driver_ended(self) -> None:
+        driver = self.begin("finish", self.places()[1])
+        job = eventually("the job runs", lambda: [each["id"] for each in self.status()["jobs"] if each.get("desk")])[0]
+        self.troth("down")
+        (link,) = set(self.processes()) - {driver.pid}
+        driver.kill()
+        eventually("the link has handed over", lambda: link not in self.processes())
+        self.troth("up")
+        self.await_state(job, "cancelled")
+        self.troth("down")
+        eventually("nothing is left", lambda: not self.processes())
+
+    def await_state(self, job: str, state: str) -> None:
+        eventually(f"the job is {state}", lambda: self.job(job)["state"] == state)
+
 
 class DriveTest(ProcessTest):
+    def test_the_program_gets_each_signal_once_and_may_take_its_time(self) -> None:
+        script = 'for s in INT USR1; do trap "echo $s" $s; done; echo up; until [ -d release ]; do sleep 0.05; done'
+        with self.write("out", "").open("w") as out:
+            drive = subprocess.Popen([*DRIVE, "--", "sh", "-c", script], env=self.environment, cwd=self.scratch,
+                                     stdout=out, start_new_session=True)
+        heard = ["up"]
+        for send, name in (os.killpg, "INT"), (os.kill, "USR1"), (os.killpg, "USR1"), (os.kill, "INT"):
+            eventually(f"it has heard {heard}", lambda: (self.scratch / "out").read_text().split() == heard)
+            time.sleep(1)
+            send(drive.pid, getattr(signal, f"SIG{name}"))
+            heard.append(name)
+        eventually(f"it has heard {heard}", lambda: (self.scratch / "out").read_text().split() == heard)
+        self.release()
+        self.assertEqual(drive.wait(PATIENCE_SECONDS), 0)
+
     def test_no_variable_stays_in_the_folder(self) -> None:
         secret = os.urandom(16).hex()
         self.ended([*DRIVE, "--dir", self.dir, "--", READER], {"SECRET": secret})
@@ -161,6 +208,11 @@ class DriveTest(ProcessTest):
         self.assertIn("troth result --dir", errors)
         (second,) = set((self.scratch / "tmp").iterdir()) - {first}
         self.assertEqual(((second / "delivered").exists(), len(files_with("payload", second))), (False, 2))
+
+    def test_a_failed_jobs_files_are_not_written_again_at_the_end(self) -> None:
+        script = f"{READER} emit:field abandon; echo later >field"
+        self.assertIn("is cancelled", self.ended([*DRIVE, "--", "sh", "-c", script], {}, 1).stderr)
+        self.assertEqual((self.scratch / "field").read_text(), "later\n")
 
     def test_a_program_that_makes_no_job_is_remarked_on(self) -> None:
         self.assertIn("was not used", self.ended([*DRIVE, "--", "env", "-u", "TROTH_CLUSTER", READER], {}).stderr)

@@ -35,13 +35,18 @@ void Job::watch_callers() {
   if (callers_.is_idle && !tally.is_idle && (tally.tasks != 0 || tally.longest_task_seconds > 1)) note_call();
   if (!callers_.is_idle && now() > std::max(callers_.woken_at, current_->began()) + reclaiming_time)
     callers_.lent_at = Instant::max();
+  // Later attempts must round as the values that its driver has been given did.
+  if (record_.submission.driven && record_.identity.empty() && !current_->identity().empty()) {
+    record_.identity = current_->identity();
+    save();
+  }
   const double patience = record_.submission.hold_after_seconds;
   if (record_.submission.driven && !record_.held && now() > callers_.heard_at + to_duration(patience))
     (void)set_held(true, true);
 }
 
 Json Job::desk() const {
-  if (!current_ || !current_->signal().started) return nullptr;
+  if (!current_ || !current_->signal().started || saved_.identity.empty()) return nullptr;
   const Roster::Entry* const root = leadership_.roster.find(current_->order().machines.front());
   if (root == nullptr) return nullptr;
   return {{"address", root->report.member.address}, {"token", current_->order().token}};
