@@ -22,6 +22,10 @@ constexpr Timeout longest_last_call = 1500ms;  // to a coordinator that has fall
 constexpr Timeout first_hello_timeout = 2 * usual_timeout;
 // A member that spends long on one silent peer is given up by a coordinator that is elected meanwhile.
 constexpr Timeout later_hello_timeout = 2s;
+// Most readings of the leader's record are hasty, since a keeper that waits for the catalog seeks nobody
+// else.
+constexpr unsigned readings_to_a_patient_one = 4;
+constexpr Timeout patient_reading = 4s;
 constexpr std::size_t witnesses = 3;
 constexpr std::size_t canvassed_at_once = 32;
 constexpr unsigned max_relay_hops = 4;
@@ -276,9 +280,15 @@ bool Election::holds_catalog() const {
 }
 
 bool Election::read_leader() {
-  const catalog::Lookup lookup = catalog_.store().get(leader_key, 500ms + allowance_);
+  const bool is_patient =
+      ++failed_readings_ % readings_to_a_patient_one == 0 && !catalog_.health().backend.empty();
+  const Instant asked_at = now();
+  const catalog::Lookup lookup = catalog_.store().get(
+      leader_key, (is_patient ? patient_reading : std::max(hasty_timeout, reading_limit_)) + allowance_);
   if (!catalog_.health().backend.empty()) machine_.identity.note_founded();
   if (lookup.status != Status::ok) return false;
+  failed_readings_ = 0;
+  reading_limit_ = std::min(patient_reading, 2 * std::chrono::ceil<Timeout>(now() - asked_at));
   const Leader leader =
       lookup.record.version == catalog::absent ? Leader{} : Json::parse(lookup.record.value).get<Leader>();
   if (leader.format > launch::protocol)

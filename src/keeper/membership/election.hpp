@@ -94,6 +94,8 @@ class Election {
   std::optional<Instant> cut_off_since_;
   Duration cut_off_patience_ = std::chrono::seconds(30);
   Timeout listing_limit_ = std::chrono::seconds(20);  // grows if a large catalog takes longer
+  Timeout reading_limit_{};  // twice what the last answer took, if the catalog is far away
+  unsigned failed_readings_ = 0;
   bool greeted_ = false;
   bool was_admitted_ = false;      // by a greeting, which a working cluster of another version refuses
   Instant opening_since_ = now();  // about when the catalog's first holders became known

@@ -527,6 +527,10 @@ class EndpointTest(SiteCase):
         self.troth("submit", "--id", "job", "--timeout", 30, *self.scripted())
         self.wait("job")
 
+    def test_machines_join_although_each_answer_of_the_catalog_takes_over_half_a_second(self) -> None:
+        self.up(2, *self.start_gateway("3.4.23", lambda _: time.sleep(0.6)))
+        self.assertEqual([each["state"] for each in self.status()["machines"]], ["up", "up"])
+
     def test_a_gateway_that_cuts_answers_off_is_read_in_smaller_pages(self) -> None:
         self.up(1, *self.start_gateway("3.4.16"))
         self.submit_held()
