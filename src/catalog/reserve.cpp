@@ -84,7 +84,15 @@ void Reserve::release() const {
 // With room, a new file is better: whoever is reading the old one, as for a backup, gets all of it.
 void Reserve::replace(const std::string& text, const Seal& seal) const {
   const std::string contents = seal(text);
-  const auto write_anew = [&] { replace_whole_file(file_, contents); };
+  // Not the name that replace_whole_file() uses, which a service bars to earlier releases.
+  const fs::path draft = file_.string() + ".draft.new";
+  const auto write_anew = [&] {
+    const OpenFile next(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    next.write_all(contents);
+    next.sync();
+    fs::rename(draft, file_);
+    sync_name(file_);
+  };
   if (fill(contents.size()) && fits(write_anew)) return;
   const std::array<fs::path, 2> slots = slots_of(file_);
   const std::size_t room = room_in(slots[0]);
@@ -95,7 +103,7 @@ void Reserve::replace(const std::string& text, const Seal& seal) const {
     slot.write_all(seal(text + std::string(room - contents.size(), ' ')));
     slot.sync();
   };
-  fs::remove(file_.string() + ".new");
+  fs::remove(draft);
   if (!fits(write_over)) {  // the file system copies on write
     release();
     return write_anew();

@@ -66,6 +66,16 @@ std::unique_ptr<OpenFile> lock_folder(const std::filesystem::path& dir) {
   return folder;
 }
 
+// If a backup is copied over a keeper's folder, its release may run there, and the earliest ones delete every
+// result that their catalog lacks. Each writes its records through this name, so none can open a catalog.
+void bar_earlier_releases(const std::filesystem::path& dir) try {
+  const std::filesystem::path their_draft = dir / "records.new";
+  if (!std::filesystem::is_directory(their_draft)) std::filesystem::remove(their_draft);
+  make_durable_folder(their_draft);
+} catch (const std::system_error&) {
+  return;  // a keeper must start on a full disk
+}
+
 // The catalog that the keepers hold themselves.
 class OwnCatalog {
  public:
@@ -79,6 +89,7 @@ class OwnCatalog {
         replica_(credentials, options, port_.endpoint(), network, peers_),
         router_(options, network, peers_, replica_),
         steward_(options, network, peers_, replica_) {
+    bar_earlier_releases(options.dir);
     const Notebook::Page remembered = notebook_.page();
     // A copy that is older than the notebook has been superseded already, even if it is of a fork.
     if (const std::optional<Copy> copy = replica_.load(); copy && copy->layout.newer_than(remembered.layout))

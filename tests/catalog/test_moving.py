@@ -17,13 +17,13 @@ class Moving(ClusterTest):
         pair[1].kill()
         newcomers = [self.add_machine() for _ in range(3)]
         for machine in newcomers:
-            os.mkfifo(machine.dir / "records.new")  # so that it blocks as it is given the records
+            os.mkfifo(machine.dir / "records.draft.new")  # so that it blocks as it is given the records
             wait_until(lambda: machine.health()["backend"], f"{machine.name} has been heard")
         pair[1].join(pair[0])
         wait_until(lambda: all(each.health()["backend"] == "etcd" for each in pair), "the old holders have moved")
         self.kill_all()
         for machine in newcomers:
-            (machine.dir / "records.new").unlink()
+            (machine.dir / "records.draft.new").unlink()
         pair[0].start("resume")
         for machine in self.machines[1:]:
             machine.join(pair[0])

@@ -4,11 +4,16 @@ import secrets
 import subprocess
 import time
 import unittest
+from pathlib import Path
 
 from cluster import ClusterTest, Machine, Status, wait_until
 from filler import filling
 from history import History
 from isolation import isolate, shell
+
+
+def records_and_reserves(machine: Machine) -> list[Path]:
+    return [each for each in machine.dir.glob("re*") if each.is_file()]
 
 
 class Reserves(ClusterTest):
@@ -115,13 +120,13 @@ class Reserves(ClusterTest):
             for value in ("secret", "secret", "secret", ""):
                 only.put("job 0", value)
             only.kill()
-        self.assertEqual([file for file in only.dir.glob("re*") if b"secret" in file.read_bytes()], [])
+        self.assertEqual([file for file in records_and_reserves(only) if b"secret" in file.read_bytes()], [])
 
     def test_a_backup_of_hard_links_is_not_written_to(self) -> None:
         (only,) = self.start_on_small_disks(1)
         (backup := only.dir / "backup").mkdir()
         only.kill()
-        subprocess.run(["cp", "--link", *only.dir.glob("re*"), backup], check=True)
+        subprocess.run(["cp", "--link", *records_and_reserves(only), backup], check=True)
         before = {file: file.read_bytes() for file in backup.iterdir()}
         only.start("resume")
         self.assertEqual(only.keys(), {"job 0"})

@@ -354,7 +354,7 @@ class ReleasesTest(ReleaseCase):
         self.troth("up")
         self.troth("delete", "short")
         self.troth("down")
-        for file in self.folder("m0").glob("catalog/records*"):
+        for file in filter(pathlib.Path.is_file, self.folder("m0").glob("catalog/records*")):
             before = file.read_bytes()[16:]
             covered = before.replace(b'"life":"0-2"', b'"life":""   ')
             self.assertNotEqual(covered, before)
@@ -363,7 +363,7 @@ class ReleasesTest(ReleaseCase):
     def test_a_job_that_an_earlier_version_gave_a_deleted_jobs_place_is_kept(self) -> None:
         self.delete_short_and_leave_no_other_converted()
         # As if the second job had been deleted, and that version had then taken `long` as the second.
-        for file in self.folder("m0").glob("catalog/records*"):
+        for file in filter(pathlib.Path.is_file, self.folder("m0").glob("catalog/records*")):
             before = file.read_bytes()[16:]
             covered = before.replace(b"[[1,1]]", b"[[1,2]]")
             self.assertNotEqual(covered, before)
@@ -377,7 +377,7 @@ class ReleasesTest(ReleaseCase):
 
     def test_a_deletion_that_was_recorded_just_before_its_coordinator_died_is_finished(self) -> None:
         self.delete_short_and_leave_no_other_converted()
-        for file in self.folder("m0").glob("catalog/records*"):
+        for file in filter(pathlib.Path.is_file, self.folder("m0").glob("catalog/records*")):
             covered = file.read_bytes()[16:].replace(b"[[1,1]]", b"[[1,2]]").replace(b'"short":"0-1"', b' "long":"0-2"')
             file.write_bytes(checksum(covered) + covered)
         self.troth("up")

@@ -37,6 +37,17 @@ class EarlierReleaseTest(EnvoyCase):
             self.assert_refused("may have deleted", "result", "--dir", folder, "short")
             self.assertEqual(self.succeed("result", "--dir", folder, name), text)
 
+    def test_one_whose_backup_is_copied_over_the_folder_cannot_write_its_catalog(self) -> None:
+        """It deletes nothing before it has elected a coordinator, which takes such a write."""
+        self.up(1)
+        self.wait(self.submit())
+        self.troth("down")
+        with tarfile.open(RELEASES / "e7665cb/1.tar.xz") as archive:
+            archive.extractall(self.scratch)
+        self.assertTrue((self.folder("m0") / "logs/short").exists(), "the backup has gone elsewhere")
+        with self.assertRaises(IsADirectoryError):
+            (self.folder("m0") / "catalog/records.new").write_bytes(b"the first step of each of its writes")
+
     def test_an_annex_is_noted_under_a_life_that_began_before_no_other(self) -> None:
         self.up(2)
         self.tell(job := self.envoy("reply"), "load", "monday")
