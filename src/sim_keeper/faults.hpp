@@ -11,6 +11,8 @@ class Faults {
 
   // Draws some kinds, and inflicts them until `until`. Blocks until all have passed.
   void inflict(Instant until);
+  // The same for a site's etcd, beside that call, which waits for these too.
+  void inflict_on_site(Instant until);
   // With `troth forget --force`, since a catalog that has gone back lists them again.
   void forget_the_gone();
 
@@ -50,6 +52,8 @@ class Faults {
   void falter_catalog(Machine& machine);
   void go_back(Machine& machine);
   void power_cut(Machine& machine);
+  void elect_in_etcd(Machine& machine);
+  void restore_unseen(Machine& machine);
 
   Cluster& cluster_;
   std::set<std::string> claimed_;  // by a fault that turns them off

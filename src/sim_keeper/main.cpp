@@ -78,11 +78,15 @@ int run(int argc, char** argv) {
   app.add_option("--jobs", jobs, "How many to run at a time")->check(CLI::Range(1, 1024));
   app.add_option("--most-failures", most_failures, "Start no more seeds once this many have failed");
   app.add_option("--machines", scenario.machines, "The default is three to six")->check(CLI::Range(2, 10000));
+  app.add_flag("--site", scenario.is_at_site, "The catalog is a site's etcd, which may be restored unseen");
   app.add_flag("--trace", scenario.traces,
                "Print the keepers' logs, the faults, and each file that is kept or lost");
   CLI11_PARSE(app, argc, argv);
 
-  Sweep sweep(scenario.machines == 0 ? argv[0] : fmt::format("{} --machines {}", argv[0], scenario.machines));
+  std::string replay = argv[0];
+  if (scenario.machines != 0) replay += fmt::format(" --machines {}", scenario.machines);
+  if (scenario.is_at_site) replay += " --site";
+  Sweep sweep(replay);
   for (; seeds > 0 && sweep.failures() < most_failures; --seeds, ++scenario.seed) {
     sweep.start(scenario);
     if (sweep.running() == jobs) sweep.finish_one();

@@ -38,7 +38,15 @@ catalog::Outcome MemoryCatalog::commit(const catalog::Transaction& transaction, 
     schedule(process_, dice().up_to(5s), [this, transaction] { apply(transaction); });
     return {Status::unknown};
   }
+  // A real coordinator finds that out from etcd's run and its followers.
+  const auto elected = restores_at_election_.find(&current_process());
+  if (elected != restores_at_election_.end() && elected->second != restores_) {
+    restores_at_election_.erase(elected);
+    throw std::runtime_error("the site's etcd may have been restored");
+  }
   const catalog::Outcome outcome = apply(transaction);
+  // A claim writes one record.
+  if (outcome.status == Status::ok && transaction.writes.size() > 1) noted_run_ = run_;
   take_time();
   return falters() ? catalog::Outcome{Status::unknown} : outcome;
 }
@@ -49,6 +57,7 @@ catalog::Outcome MemoryCatalog::apply(const catalog::Transaction& transaction) {
       return {Status::conflict};
   }
   ++revision_;
+  ++run_.index;
   for (const auto& [key, value] : transaction.writes) {
     if (value) {
       records_[key] = {key, *value, revision_};
@@ -66,14 +75,33 @@ MemoryCatalog::Records MemoryCatalog::snapshot() const {
   return records;
 }
 
-void MemoryCatalog::go_back_to(const Records& snapshot) {
+void MemoryCatalog::replace_records(const Records& snapshot) {
   records_.clear();
   ++revision_;
   for (const catalog::Record& record : snapshot) records_[record.key] = {record.key, record.value, revision_};
   monitor_.on_going_back(snapshot);
+}
+
+void MemoryCatalog::go_back_to(const Records& snapshot) {
+  replace_records(snapshot);
   apply({.writes = begin_timeline(snapshot, catalog::Lapse::certain)});
 }
 
-void MemoryCatalog::reopen() { apply({.writes = begin_timeline(snapshot(), catalog::Lapse::possible)}); }
+void MemoryCatalog::reopen() {
+  if (!is_at_site_) apply({.writes = begin_timeline(snapshot(), catalog::Lapse::possible)});
+}
+
+void MemoryCatalog::restore_unseen(const Backup& backup) {
+  replace_records(backup.records);
+  noted_run_ = backup.noted_run;
+  run_ = {run_.cluster, backup.run.term + 1, backup.run.index};
+  ++restores_;
+}
+
+bool MemoryCatalog::has_run_on(bool is_witness) {
+  if (!is_at_site_) return true;
+  restores_at_election_[&current_process()] = restores_;
+  return is_witness && run_.continues(noted_run_);
+}
 
 }  // namespace troth::keeper::simulated

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "keeper/membership/stored_timeline.hpp"
 #include "sim_keeper/cluster.hpp"
 #include "sim_keeper/keeper.hpp"
 
@@ -71,7 +72,11 @@ void Office::tick() {
   lost_at_ = now();
   start_thread(keeper_.process, {}, [this] {
     for (Duration pause = 40ms; !keeper_.board.is_rooted(); pause = std::min<Duration>(2 * pause, 640ms)) {
-      seek();
+      try {
+        seek();
+      } catch (const std::runtime_error& failure) {
+        log_line(failure.what());
+      }
       sleep_for(dice().up_to(pause));
     }
     is_seeking_ = false;
@@ -120,9 +125,11 @@ void Office::stand(Leader leader, catalog::Version version) {
   leader.boot = keeper_.self.boot;
   const catalog::Outcome outcome = catalog.put(catalog::leader_key, to_text(leader), version, 2s);
   if (outcome.status != Status::ok) return;
-  const catalog::Record record{catalog::leader_key, to_text(leader), outcome.version};
-  const catalog::Listing listing = catalog.list("", 2s);
+  catalog::Record record{catalog::leader_key, to_text(leader), outcome.version};
+  catalog::Listing listing = catalog.list("", 2s);
   if (std::ranges::count(listing.records, record.value, &catalog::Record::value) == 0) return;
+  const Json* const witnessed = keeper_.board.find(timeline_key);
+  if (!settle_timeline(catalog, witnessed == nullptr ? Json() : *witnessed, record, listing.records)) return;
   log_line(fmt::format("coordinating, in term {}", leader.term));
   leader_.term = leader.term;  // its predecessor may still reign, with a board that is out of date
   const Action on_deposed = [this, term = leader.term] {

@@ -22,6 +22,7 @@ class Director {
 
  private:
   void direct(const Scenario& scenario) {
+    if (scenario.is_at_site) cluster_.catalog.move_to_site();
     cluster_.failure_domains = dice().among({0U, 0U, 2U, 3U});
     cluster_.catalog.slow_down(dice().among<Duration>({2ms, 2ms, 20ms, 150ms}));
     for (unsigned left = scenario.machines > 0 ? scenario.machines : dice().between(3, 6); left > 0; --left)
@@ -34,6 +35,8 @@ class Director {
     const Instant calm = now() + dice().among({15s, 30s});
     for (unsigned users = dice().between(1, 3); users > 0; --users)
       add_user("job" + std::to_string(users), [calm](User& user) { user.play(calm); });
+    if (scenario.is_at_site)
+      start_thread(current_process(), {}, [this, calm] { faults_.inflict_on_site(calm); });
     faults_.inflict(calm);
     log_line("the faults are over");
     faults_.forget_the_gone();

@@ -9,7 +9,8 @@ namespace troth::keeper::simulated {
 
 struct Scenario {
   std::uint64_t seed = 1;
-  unsigned machines = 0;  // 0 draws from three to six
+  unsigned machines = 0;    // 0 draws from three to six
+  bool is_at_site = false;  // see MemoryCatalog
   bool traces = false;
 };
 

@@ -22,6 +22,9 @@ class ReplayTest(unittest.TestCase):
         self.assertEqual(trace("--seeds", 20), sum(traces, []))
         self.assertNotEqual(traces[0], traces[1])
 
+    def test_a_sites_etcd_is_restored_unseen(self) -> None:
+        self.assertIn("restores unseen", run("--site", "--seeds", 10))
+
     def test_runs_reach_every_kind_of_event(self) -> None:
         counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 100).splitlines())
         for event in ("checkpoints", "disks changed", "emitted files", "go back", "holds", "jobs cancelled",
