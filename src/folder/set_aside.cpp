@@ -15,6 +15,14 @@ bool is_key(const std::string& text) {
   return !text.empty() && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
 }
 
+void add_copy(std::map<std::string, KeptFile>& by_hash, const StrayCopy& copy) {
+  const Stray& stray = copy.stray;
+  KeptFile& file = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
+  if (stray.is_sound) file.blobs = {stray.blob};
+  file.copies.push_back({copy.machine, 0, stray.path});
+  if (stray.is_damaged) file.lacking.push_back(copy.machine);
+}
+
 // A segment belongs to the result of its attempt, and any other annex to its life. So does a confirmed
 // segment, while no result of that life is seen.
 void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life) {
@@ -23,11 +31,8 @@ void claim_annexes(SetAside& entry, const std::vector<const StrayCopy*>& of_life
     const Stray& stray = copy->stray;
     const bool is_of_life = stray.token.empty() || (entry.result_blob.hash.empty() && !stray.is_provisional);
     if (stray.token != entry.token && (!is_of_life || entry.state == "headless")) continue;
-    KeptFile& annex = by_hash.try_emplace(stray.blob.hash, KeptFile{{stray.blob}}).first->second;
+    add_copy(by_hash, *copy);
     if (!stray.is_provisional) entry.confirmed.insert(stray.blob.hash);
-    if (stray.is_sound) annex.blobs = {stray.blob};
-    annex.copies.push_back({copy->machine, 0, stray.path});
-    if (stray.is_damaged) annex.lacking.push_back(copy->machine);
   }
   for (auto& [hash, annex] : by_hash) entry.annexes.push_back(std::move(annex));
 }
@@ -84,6 +89,7 @@ std::vector<KeptFile> SetAside::kept_files() const {
     std::erase_if(files,
                   [this](const KeptFile& file) { return !confirmed.contains(file.blobs.front().hash); });
   if (state == "done") files.push_back({{result_blob}, copies, damaged});
+  files.insert(files.end(), inputs.begin(), inputs.end());
   return files;
 }
 
@@ -109,11 +115,13 @@ std::string name_result(const std::string& id, const std::string& life, const st
 std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
   // By id and life, and then by the result's hash, or "" for the other files.
   std::map<std::pair<std::string, std::string>, std::map<std::string, SetAside>> lives;
-  std::map<std::string, std::vector<const StrayCopy*>> annexes;  // by life
-  std::map<std::string, std::vector<const StrayCopy*>> results;  // by hash
+  std::map<std::string, std::vector<const StrayCopy*>> annexes;   // by life
+  std::map<std::string, std::vector<const StrayCopy*>> results;   // by hash
+  std::map<std::string, std::map<std::string, KeptFile>> inputs;  // by life and hash
   for (const StrayCopy& copy : strays) {
     const auto& [machine, stray, life_is_listed] = copy;
     if (stray.is_annex) annexes[stray.life].push_back(&copy);
+    if (!stray.is_annex && !stray.is_result) add_copy(inputs[stray.life], copy);
     if (stray.is_result) results[stray.blob.hash].push_back(&copy);
     if (stray.is_annex && life_is_listed && !stray.token.empty() && stray.is_provisional) continue;
     const Blob result = stray.is_result ? stray.blob : Blob();
@@ -141,6 +149,10 @@ std::vector<SetAside> group_strays(const std::vector<StrayCopy>& strays) {
     if (own.size() > 1) own.erase("");
     std::map<std::string, SetAside> headless;
     if (!own.contains("")) headless = find_headless(own, annexes[life.second]);
+    const auto is_done = [](const auto& each) { return each.second.state == "done"; };
+    if (std::ranges::none_of(own, is_done)) {
+      for (auto& [hash, file] : inputs[life.second]) own.begin()->second.inputs.push_back(std::move(file));
+    }
     for (auto& [hash, entry] : own) {
       if (own.size() + headless.size() > 1) entry.name = name_result(entry.id, "", hash);
       if (entry.state == "unlisted") entry.name += unlisted_mark;

@@ -32,6 +32,7 @@ struct SetAside {
   bool is_life_sure = false;            // it has passed a checksum
   bool is_being_read = false;           // so it yet may
   std::set<std::string> confirmed{};    // the hashes of the annexes that a holder has with no mark
+  std::vector<KeptFile> inputs{};       // and the program, unless the job was done
   std::vector<EmittedAnnex> emitted{};  // with a result, only those that it names
   bool may_have_more_emitted = false;   // once its files have been read
   std::map<std::string, std::string>

@@ -190,9 +190,8 @@ void Faults::retire(Machine& machine) {
     if (!answer.value("waiting", "no answer").empty() || now() > asked_at + 500ms) continue;
     cluster_.monitor.on_let_go(machine, count_staying());
     destroy(machine);
-    for (int tries = 0; tries < 20 && !client.ask("forget", {{"machines", Names{machine.name}}}).empty();
-         ++tries)
-      sleep_for(500ms);
+    const Json request{{"machines", Names{machine.name}}, {"unheard", true}};
+    for (int tries = 0; tries < 20 && !client.ask("forget", request).empty(); ++tries) sleep_for(500ms);
     return;
   }
   leaving_.erase(machine.name);
@@ -204,8 +203,10 @@ void Faults::forget(Machine& machine) {
   cluster_.kill(machine);
   Client client(cluster_);
   for (const Instant end = now() + a_while(); now() < end; sleep_for(500ms)) {
-    if (!client.try_once("forget", {{"machines", Names{machine.name}}}).empty()) continue;
-    cluster_.monitor.on_forgotten(machine);
+    const bool may_be_unheard = dice().one_in(4);
+    if (!client.try_once("forget", {{"machines", Names{machine.name}}, {"unheard", may_be_unheard}}).empty())
+      continue;
+    cluster_.monitor.on_forgotten(machine, may_be_unheard);
     return destroy(machine);
   }
   leaving_.erase(machine.name);

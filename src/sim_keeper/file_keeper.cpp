@@ -83,16 +83,18 @@ Json FileKeeper::release(const Json& request, const std::string& boot) {
   Json answer = Json::object();
   if (request.contains("wanted") && request.at("boot") == boot) {
     const Evidence evidence = request;
+    const auto unrecorded = request.value("unrecorded", std::set<std::string>());
     std::vector<Stray> strays;
     for (const auto& [name, kept] : std::map(machine_.disk.kept)) {
-      if (evidence.wanted.contains(name)) continue;
+      const bool is_wanted = evidence.wanted.contains(name);
+      if (is_wanted && (kept.is_provisional || !unrecorded.contains(name))) continue;
       Stray stray = kept.file->header;
       stray.life = kept.life;
       stray.is_unaccepted = kept.is_unaccepted;
       stray.is_provisional = kept.is_provisional;
       stray.is_sound = true;
-      is_spent_by(evidence, stray) ? remove(name, {term, request.at("stamp").at("serial")})
-                                   : strays.push_back(stray);
+      !is_wanted&& is_spent_by(evidence, stray) ? remove(name, {term, request.at("stamp").at("serial")})
+                                                : strays.push_back(stray);
     }
     answer = {{"strays", strays}, {"complete", true}};
     if (request.contains("closes") && intake.close()) {

@@ -32,6 +32,7 @@ void Keeper::tick() {
   office.tick();
   board.tick();
   send_tallies();
+  remember_members();
   if (report_.keeps_files == process.machine->disk.kept.empty()) report_soon();
   // Whatever made the coordinator doubt this machine, a fresh report sets it right.
   if (const Json* const seen = board.find(board_key(member_prefix, self.name));
@@ -53,11 +54,21 @@ void Keeper::on_board(const Names& keys) {
     report_soon();
   }
   for (const std::string& id : ids) follow(id);
+  has_new_board_ = true;
   const Json* const leavers = board.find(departures_key);
   const Leaver own = leavers == nullptr ? Leaver() : leavers->value(self.name, Leaver());
   office.leaves = report_.notice_seconds > 0 || own.boot == self.boot;
   if (report_.notice_seconds > 0 && own.boot == self.boot && own.may_stop() && end_ != Leaver::Stage::drained)
     end_ = own.stage;
+}
+
+// The modelled board does not say which members have changed.
+void Keeper::remember_members() {
+  if (!std::exchange(has_new_board_, false)) return;
+  Names keys;
+  for (const auto& [name, machine] : cluster.machines) keys.push_back(board_key(member_prefix, name));
+  acquaintances_.follow(std::bind_front(&Board::find, &board), keys);
+  if (auto text = acquaintances_.take_change()) process.machine->disk.acquaintances = std::move(*text);
 }
 
 void Keeper::follow(const std::string& id) {
@@ -197,7 +208,13 @@ Json Keeper::serve(const Json& request) {
          own.require_undrained();
          return answer;
        }},
-      {"release", [](Keeper& own, const Json& asked) { return own.files.release(asked, own.self.boot); }},
+      {"release",
+       [](Keeper& own, const Json& asked) {
+         Json answer = own.files.release(asked, own.self.boot);
+         own.remember_members();
+         own.acquaintances_.answer(asked, answer);
+         return answer;
+       }},
       {"note_accepted",
        [](Keeper& own, const Json& asked) {
          own.files.note_accepted(asked.at("life"));

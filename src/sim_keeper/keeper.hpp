@@ -2,6 +2,7 @@
 // is elected, it runs the real Coordinator.
 #pragma once
 
+#include "folder/acquaintances.hpp"
 #include "keeper/rules/lingering.hpp"
 #include "sim_keeper/attempt.hpp"
 #include "sim_keeper/board.hpp"
@@ -51,6 +52,7 @@ class Keeper {
 
   void tick();
   void on_board(const Names& keys);
+  void remember_members();
   void follow(const std::string& id);
   void stop_attempt(const std::string& id, bool at_once);
   void linger(const std::string& id, const Attempt& attempt);
@@ -59,6 +61,8 @@ class Keeper {
   void send_report();
   [[nodiscard]] Tallies tallies() const;
 
+  Acquaintances acquaintances_{process.machine->disk.acquaintances};
+  bool has_new_board_ = false;
   Report report_{.member = self};
   Deferred reporter_{loop, [this] { send_report(); }};
   std::map<std::string, Job> jobs_;

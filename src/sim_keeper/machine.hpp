@@ -49,6 +49,7 @@ struct Disk {
   std::map<std::string, Kept> kept;          // by kept_name()
   std::map<std::string, FilePointer> cache;  // by hash
   std::multimap<std::string, Part> parts;    // by job
+  std::string acquaintances;
 };
 
 struct Machine {

@@ -191,8 +191,8 @@ void Monitor::on_let_go(const Machine& machine, std::size_t staying) {
   check_checkpoints_without(machine);
 }
 
-void Monitor::on_forgotten(const Machine& machine) {
-  custody_.on_forgotten(machine, went_back_at_ != Instant::min());
+void Monitor::on_forgotten(const Machine& machine, bool may_be_unheard) {
+  custody_.on_forgotten(machine, may_be_unheard && went_back_at_ != Instant::min());
   check_checkpoints_without(machine);
 }
 

@@ -35,7 +35,7 @@ class Monitor : public RunWatch {
   // What befalls disks. The first does nothing if the change could take a file's last copy.
   void change_disk(Machine& machine, Disk disk);
   void on_let_go(const Machine& machine, std::size_t staying);
-  void on_forgotten(const Machine& machine);
+  void on_forgotten(const Machine& machine, bool may_be_unheard);
 
   // What clients ask for. The first gives the Program's serial.
   [[nodiscard]] unsigned on_submission() { return ++submissions_; }

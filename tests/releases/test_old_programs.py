@@ -67,6 +67,23 @@ class OldProgramTest(ReleasesTest):
         self.assert_refused("too old", "result", "--dir", self.dir, "talking", "--follow", "--out", "out")
         self.assertEqual((self.scratch / "out/reply-first").read_text(), f"first {TOKENS['talking']}")
 
+    def test_their_inputs_stay_until_they_are_deleted(self) -> None:
+        self.unpack(HERE / "6777516b/later.tar.xz")
+        self.troth("up", "--restored")
+        self.troth("cancel", "talking")
+        eventually("its variables go", lambda: len(files_with(TOKENS["talking"], self.dir)) == 2)  # in its reply
+        names = self.contents_of("talking").keys()
+        self.troth("down")
+        self.troth("up", "--machines", 4)
+        self.troth("retire", "--timeout", 60, leaver := self.job("talking")["input_copies"][0]["machine"])
+        shutil.rmtree(self.folder(leaver))
+        self.assertEqual({name: len(holders) for name, holders in self.contents_of("talking").items()},
+                         dict.fromkeys(names, 2))
+        programs = [pathlib.Path(copy["path"]).read_bytes()[:4] for copy in self.job("talking")["input_copies"]]
+        self.assertEqual(programs, [b"\x7fELF"] * 2)
+        self.troth("delete", "talking")
+        eventually("they go", lambda: not self.contents_of("talking"))
+
     def drain(self, name: str) -> None:
         os.kill(self.machine(name)["keeper_pid"], signal.SIGTERM)
         log = self.folder(name) / "keeper.log"

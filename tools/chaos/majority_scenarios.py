@@ -165,7 +165,7 @@ def play_forget(stage: Stage) -> None:
         stage.machines.remove(machine)
     cluster.note_size()
     names = [machine.name for machine in lost]
-    force = ["--force"] if len(lost) > len(stage.machines) else []
+    force = ["--force"] if len(lost) > len(stage.machines) else ["--unheard"]
     stage.expect("forget", eventually(lambda: cluster.troth("forget", *force, *names).returncode == 0), names)
     stage.finish(name, "forget")
     stage.finish(stage.client.submit(stage.job(rounds=10)), "forget")

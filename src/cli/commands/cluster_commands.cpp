@@ -188,6 +188,7 @@ void add_forget(CLI::App& app) {
   struct Options {
     ClusterAddress where;
     Names machines;
+    bool unheard = false;
     bool force = false;
   };
   const auto options = std::make_shared<Options>();
@@ -195,16 +196,22 @@ void add_forget(CLI::App& app) {
   add_address_options(command, options->where);
   command.add_option("machines", options->machines, "Their names")->required();
   command.add_flag(
+      "--unheard", options->unheard,
+      "Even if they have been away since the cluster was started or restored, and so may keep anything");
+  command.add_flag(
       "--force", options->force,
       "Even if they have the last copies of files, or most of the catalog, which makes a new cluster");
   command.callback([options] {
     Client client = options->where.connect();
     const Instant deadline = keeper::now() + 60s;
     const Json catalog = client.poll("status", {{"jobs", false}}).value("catalog", Json::object());
+    const Consent consent = options->force     ? Consent::everything
+                            : options->unheard ? Consent::unheard
+                                               : Consent::nothing;
     // The first try may rebuild the catalog from a copy that never had those machines.
     for (bool is_first = true;; is_first = false) {
       const Json answer =
-          try_to_forget(client, options->machines, options->force, deadline - keeper::now(), is_first);
+          try_to_forget(client, options->machines, consent, deadline - keeper::now(), is_first);
       if (!answer.contains("again")) {
         drop_other_side(client, options->machines);
         return require_known(answer.value("unknown", Names()), catalog);

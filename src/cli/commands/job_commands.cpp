@@ -243,8 +243,9 @@ void run_jobs(const JobCommandOptions& options) {
 void run_delete(const JobCommandOptions& options) {
   if (options.jobs.empty() && !options.all) throw CLI::RequiredError("a job or --all");
   Client client = options.where.connect();
-  const Json lives =
-      client.call("lives", options.all ? Json::object() : naming(client, options.jobs)).at("lives");
+  Json request = options.all ? Json::object() : naming(client, options.jobs);
+  request["unheard"] = options.unheard;
+  const Json lives = client.call("lives", request).at("lives");
   keeper::Deletions deleted;
   for (const Json& each : lives) {
     client.call("delete", each);
@@ -315,6 +316,8 @@ void add_job_commands(CLI::App& app) {
       ->add_flag("--json", options->json, "Print one JSON array");
 
   command = add("delete", "Delete ended jobs, with their results and logs", run_delete);
+  command->add_flag("--unheard", options->unheard,
+                    "Even if a machine that is away may have a result of theirs that a restore has hidden");
   CLI::Option* all = command->add_flag("--all", options->all, "Every job that has ended");
   command->add_option("jobs", options->jobs, "Their ids, or ID@LIFE")->excludes(all);
 

@@ -16,6 +16,7 @@ struct JobCommandOptions {
   TraceFilter filter;
   Names jobs;
   bool all = false;
+  bool unheard = false;
   bool with_emitted = true;  // files, beside those of the result
   bool follow = false;
   std::string message;  // its name

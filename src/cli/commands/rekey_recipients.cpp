@@ -147,11 +147,11 @@ void open_catalog_among(Client& client, const Json& recipients) {
     std::string obstacle;
     // One holder is never a majority. Several may be, and be going on with the old credentials.
     if (awaited.size() > 1) {
-      obstacle = fmt::format("the catalog waits for those that are left out; run troth forget {}",
+      obstacle = fmt::format("the catalog waits for those that are left out; run troth forget --unheard {}",
                              fmt::join(awaited, " "));
     } else if (!awaited.empty()) {
       try {
-        answer = try_to_forget(client, awaited, false, 10s, false);
+        answer = try_to_forget(client, awaited, Consent::unheard, 10s, false);
         if (!answer.contains("again"))
           remark("troth: {} held the catalog, and is forgotten\n", std::exchange(awaited, {}).front());
       } catch (const keeper::Refusal& refusal) {

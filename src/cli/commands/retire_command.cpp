@@ -150,7 +150,7 @@ class Retirement {
       if (!status.contains("again") && status.at("problem").get<std::string>().empty() && !is_in(status))
         return "";
       try {
-        (void)try_to_forget(client_, {machine_}, false, 0s);
+        (void)try_to_forget(client_, {machine_}, Consent::unheard, 0s);
         return "the catalog is letting it go";
       } catch (const keeper::Refusal& refusal) {
         client_.try_another();

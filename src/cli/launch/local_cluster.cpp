@@ -345,12 +345,14 @@ bool has_current_coordinator(Client& client, Duration patience) {
   return !client.try_call("status", {{"jobs", false}, {"current", true}}, patience).contains("again");
 }
 
-Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience, bool checks_names) {
+Json try_to_forget(Client& client, const Names& machines, Consent consent, Duration patience,
+                   bool checks_names) {
   // A keeper that is cut off sees a stalled catalog where the others have one that works.
   const bool stalled = !has_current_coordinator(client, 1s);
   return client.try_call("forget",
                          {{"machines", machines},
-                          {"force", force},
+                          {"force", consent == Consent::everything},
+                          {"unheard", consent >= Consent::unheard},
                           {"may_rebuild", stalled},
                           {"accepted", all_receipts(client.dir())},
                           {"checks_names", checks_names && !stalled}},

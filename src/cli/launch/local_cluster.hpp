@@ -55,10 +55,13 @@ void await_machines(
 // Whether some keeper shows, within about `patience`, that it coordinates with a working catalog.
 [[nodiscard]] bool has_current_coordinator(Client& client, Duration patience);
 
+// What the user lets `forget` give up, each with those before it.
+enum class Consent { nothing, unheard, everything };
+
 // Asks the cluster to forget the machines, and returns as Client::try_call() does. A catalog is rebuilt
 // without them only if no keeper has one that works. With `checks_names`, a working catalog refuses a name
 // that it has never had.
-[[nodiscard]] Json try_to_forget(Client& client, const Names& machines, bool force, Duration patience,
+[[nodiscard]] Json try_to_forget(Client& client, const Names& machines, Consent consent, Duration patience,
                                  bool checks_names = false);
 
 // Ends the keepers that run in these folders, by force if they do not stop when asked.

@@ -349,7 +349,12 @@ void Coordinator::handle_for_job(const Json& request, const Reply& reply) {
   const std::string& id = name.id;
   if (const std::optional<SetAside> entry = find_set_aside(name))
     return handle_set_aside(*entry, request, reply);
-  const std::string life = name.key.empty() ? request.value("life", "") : name.key;
+  std::string life = name.key.empty() ? request.value("life", "") : name.key;
+  // A result that was set aside can still be read by that name once its job is done with the same bytes.
+  if (const Job* const done = find_job(id, ""); done != nullptr && (type == "wait" || type == "letters") &&
+                                                done->record().state == "done" &&
+                                                done->record().result.hash == life)
+    life = done->record().life;
   Job* const job = find_job(id, life);
   Names namesakes;
   if (life.empty() && request.contains("receipt")) {
@@ -453,6 +458,20 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
   }
   const std::vector<SetAside> unseen = repairer_.unseen_results();
   for (const SetAside& entry : unseen) others.emplace(entry.life, entry.name);
+  const auto refuses_for_unheard = [&](const std::string& text) {
+    if (roster_.unheard().empty() || request.value("unheard", false)) return false;
+    const std::string& name = *roster_.unheard().begin();
+    if (std::ranges::all_of(roster_.unheard(), std::bind_front(&Roster::is_up, &roster_))) {
+      reply({{"again", name + " is being asked what it keeps"}});
+    } else {
+      reply_if_current(
+          refusal(fmt::format("after a restore, job {} may have a result that the catalog lacks on {}; "
+                              "or give delete --unheard to erase that too",
+                              text, roster_.describe_absentee())),
+          reply);
+    }
+    return true;
+  };
   const auto refuses_for_other = [&](const std::string& text, const std::string& life) {
     const auto other = others.find(life);
     if (other == others.end()) return false;
@@ -476,7 +495,9 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
       const bool is_whole = entry->is_life_sure && JobName(entry->name).key == entry->life &&
                             find_job(name.id, entry->life) == nullptr &&
                             (entry->result_blob.hash.empty() || !others.contains(entry->life));
-      if (is_whole && refuses_for_other(text, entry->life)) return;
+      if (is_whole &&
+          (refuses_for_other(text, entry->life) || (entry->state != "done" && refuses_for_unheard(text))))
+        return;
       lives.push_back({{"job", entry->name},
                        {"life", is_whole ? entry->life : ""},
                        {"result", entry->result_blob.hash},
@@ -502,6 +523,7 @@ void Coordinator::list_lives(const Json& request, const Reply& reply) {
   }
   for (const auto& [sequence, job] : chosen) {
     const JobRecord& record = job->record();
+    if (record.may_have_lost_past && refuses_for_unheard(record.submission.id)) return;
     lives.push_back({{"job", record.submission.id}, {"life", record.life}, {"result", record.result.hash}});
   }
   reply_if_current({{"lives", lives}}, reply);
@@ -517,6 +539,16 @@ void Coordinator::forget(const Json& request, const Reply& reply) {
     repairer_.list_missed(request.value("accepted", Json::object()), account);
     if (!account.doubt().empty()) return reply({{"again", account.doubt()}});
     if (!account.lets_all_go()) return reply(refusal(account.describe_loss()));
+    Names unheard;
+    std::ranges::set_intersection(account.machines(), roster_.unheard(), std::back_inserter(unheard));
+    if (!unheard.empty() && !request.value("unheard", false)) {
+      return reply(
+          refusal(fmt::format("nothing has been heard of {} since the catalog was taken from disks or went "
+                              "back, so the last copies of "
+                              "results that it lacks may be there; start a keeper there, or give --unheard "
+                              "(or --force) to do without",
+                              fmt::join(unheard, ", "))));
+    }
   }
   Json answer = Json::object();
   for (const std::string& name : machines) {

@@ -37,10 +37,16 @@ std::string text_of(JobRecord record, std::size_t pieces) {
 
 }  // namespace
 
+bool keeps_inputs(const JobRecord& record) {
+  return !has_ended(record.state) || (record.state != "done" && !record.copies.empty());
+}
+
 std::vector<Blob> kept_blobs(const JobRecord& record) {
-  if (has_ended(record.state)) return {record.result};
+  if (!keeps_inputs(record)) return {record.result};
   std::vector<Blob> blobs{record.submission.program};
-  for (const auto& [name, blob] : record.submission.inputs) blobs.push_back(blob);
+  for (const auto& [name, blob] : record.submission.inputs) {
+    if (name != variables_input || !has_ended(record.state)) blobs.push_back(blob);
+  }
   return blobs;
 }
 

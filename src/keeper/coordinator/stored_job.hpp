@@ -8,8 +8,10 @@
 
 namespace troth::keeper {
 
-// What its `copies` hold: the result once it has ended, and until then the program and inputs.
+// What its `copies` hold: the program and inputs while it keeps those, and otherwise the result.
 [[nodiscard]] std::vector<Blob> kept_blobs(const JobRecord& record);
+// Until it ends. One that was too old to go on keeps them until it is deleted, but for its variables.
+[[nodiscard]] bool keeps_inputs(const JobRecord& record);
 // Those, and the segments of a done job.
 [[nodiscard]] std::vector<KeptFile> kept_files(const JobRecord& record);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/caller.hpp"
+#include "folder/acquaintances.hpp"
 #include "folder/blob_store.hpp"
 #include "folder/checkpoint_store.hpp"
 #include "folder/config.hpp"
@@ -40,6 +41,7 @@ struct Machine {
   TimelineFence fence;
   CheckpointStore checkpoints;
   AnnexNotes annex_notes{self.dir};
+  Acquaintances acquaintances{read_text(self.dir / fs::path(acquaintances_file)).value_or("")};  // the loop's
   StallWatch stalls;
   LeaderHint leader_hint;
   Loop loop;

@@ -151,7 +151,12 @@ Json FileRequests::release(const Json& request) {
   // Stamps are not on the disk, so only a request that was meant for this very process can be ordered.
   if (request.contains("wanted") && request.at("boot") == machine_.self.boot) {
     const bool is_last_word = request.contains("closes") && machine_.intake.close();
-    Sorting sorting = sort_kept(machine_.dir(), machine_.blobs.kept_files(), request.get<Evidence>());
+    std::vector<fs::path> files = machine_.blobs.kept_files();
+    Sorting sorting = sort_kept(machine_.dir(), files, request.get<Evidence>());
+    const auto unrecorded = request.value("unrecorded", std::set<std::string>());
+    std::erase_if(files, [&](const fs::path& file) { return !unrecorded.contains(file.filename()); });
+    std::ranges::copy_if(sort_kept(machine_.dir(), files, {}).strays, std::back_inserter(sorting.strays),
+                         std::not_fn(&Stray::is_provisional));
     for (Stray& stray : sorting.strays) {
       const std::optional<bool> is_sound = machine_.blobs.was_sound(stray.path);
       stray.is_sound = is_sound == true;
@@ -166,6 +171,7 @@ Json FileRequests::release(const Json& request) {
     answer = {{"strays", sorting.strays}, {"complete", sorting.complete && removed}};
     if (is_last_word) answer["last_stakes"] = machine_.checkpoints.jobs();
   }
+  machine_.loop.ask([&] { machine_.acquaintances.answer(request, answer); });
   // A disk that is full must still say what it keeps.
   try {
     if (request.contains("present") && request.at("boot") == machine_.self.boot) {

@@ -32,6 +32,8 @@ void Supervisor::on_board(const Names& changed_keys) {
     machine_.checkpoints.note_timeline(*tree_.find(timeline_key));
     machine_.fence.follow(tree_.find(timeline_key)->at("id"));
   }
+  machine_.acquaintances.follow(std::bind_front(&Tree::find, &tree_), changed_keys);
+  if (tree_.allowance() == Duration()) store_acquaintances();  // a long list waits for the tick
   machine_.blobs.note_term(machine_.fence.rank(tree_.version().term));
   std::set<std::string> ids = std::exchange(has_board_, true) ? std::set<std::string>() : stakes_;
   std::set<std::string> ended;
@@ -222,6 +224,26 @@ void Supervisor::tick() {
       report_.fault != machine_.disk.fault() || report_.stalling != machine_.stalls.is_stalling();
   if (doubted || outdated) reporter_.request();
   if (++ticks_ % scrub_ticks == 0 && !scrubbing_) scrub();
+  store_acquaintances();
+}
+
+// It is tried until the disk has room.
+void Supervisor::store_acquaintances() {
+  const auto text = is_storing_acquaintances_ ? std::nullopt : machine_.acquaintances.take_change();
+  if (!text) return;
+  is_storing_acquaintances_ = true;
+  machine_.janitor.post([this, text] {
+    bool is_stored = true;
+    try {
+      replace_whole_file(machine_.dir() / acquaintances_file, *text);
+    } catch (const std::runtime_error&) {
+      is_stored = false;
+    }
+    machine_.loop.post([this, is_stored] {
+      is_storing_acquaintances_ = false;
+      is_stored ? store_acquaintances() : machine_.acquaintances.note_unstored();
+    });
+  });
 }
 
 void Supervisor::scrub() {

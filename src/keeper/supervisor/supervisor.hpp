@@ -52,6 +52,7 @@ class Supervisor {
   void send_report();
   void send_tallies(bool urgent);
   void scrub();
+  void store_acquaintances();
 
   Machine& machine_;
   Tree& tree_;
@@ -62,6 +63,7 @@ class Supervisor {
   bool has_board_ = false;
   SerialQueue scrubber_;
   bool scrubbing_ = false;
+  bool is_storing_acquaintances_ = false;
   unsigned ticks_ = 0;
 };
 

@@ -9,6 +9,9 @@ set_target_properties(stale_pages PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_
 troth_test(set_aside_test UNSANITIZED SOURCES set_aside_test.cpp LIBRARIES troth_keeper)
 
 troth_cluster_test(account_last_words -m unittest -v test_last_words)
+troth_cluster_test(account_unheard -m unittest -v test_unheard.ConsentTest test_unheard.UnfinishedTest)
+troth_cluster_test(account_unheard_waits -m unittest -v test_unheard.WaitTest)
+troth_cluster_test(account_remade_results test_remade_results.py RemadeResultTest)
 troth_cluster_test(account_starters -m unittest -v test_evidence.StarterTest)
 troth_cluster_test(account_evidence -m unittest -v test_evidence.EvidenceTest)
 troth_cluster_test(account_set_aside -m unittest -v test_strays.StrayTest)

@@ -71,7 +71,7 @@ class InventoryTest(ChainCase, SetAsideCase):
         for path, place in hidden.items():
             place.rename(path)
         self.start_keepers("m0")
-        self.troth("forget", "m1")
+        self.troth("forget", "--unheard", "m1")
 
     def test_a_result_that_is_set_aside_while_the_catalog_is_stalled(self) -> None:
         self.up(2)

@@ -1,5 +1,6 @@
 """What a keeper says as it leaves, and what it must have handed over by then."""
 
+import shutil
 import subprocess
 
 from account.test_pasts import PastCase
@@ -81,16 +82,34 @@ class UncountedCopyTest(PastCase):
         eventually("it is known to be done", lambda: self.status()["set_aside"][0]["state"] == "done")
         self.assertEqual(self.troth("result", name), "monday\n")
 
+    def test_the_last_copy_of_a_checkpoint_leaves_a_machine_that_no_record_names(self) -> None:
+        self.up(4, *LONG_GRACE)
+        job = self.race("--machines", 2)
+        self.troth("hold", job)
+        self.troth("down")
+        stores = sorted(self.dir.glob(f"machines/*/checkpoints/{job}"))
+        leaver = min({f"m{index}" for index in range(4)} - {store.parents[1].name for store in stores})
+        shutil.copytree(stores[0], self.folder(leaver) / "checkpoints" / job)
+        for store in stores:
+            shutil.rmtree(store)
+        self.troth("up")
+        self.give_notice(leaver)
+        self.wipe(leaver)
+        self.assertGreaterEqual(len(list(self.dir.glob(f"machines/*/checkpoints/{job}/parts"))), 2)
+        self.troth("resume", job)
+        self.assert_nothing_repeated(job)
+
     def test_forget_spares_a_checkpoint_that_its_job_is_doing_without(self) -> None:
         self.up(5, *LONG_GRACE)
         job = self.race("--machines", 2)
         self.troth("hold", job)
         holders = [store.parents[1].name for store in self.dir.glob(f"machines/*/checkpoints/{job}")]
         self.settle()
-        for name in holders:
-            self.kill_machines(name)
-            eventually("the program has two copies", lambda: name not in
-                       [copy["machine"] for copy in self.job(job)["input_copies"]])
+        (other, *_) = set(self.names()) - set(holders)
+        for file in self.kept(job):  # so that its program outlasts them
+            if not (cached := self.folder(other) / "cache" / file.suffix[1:]).exists():
+                shutil.copy(file, cached)
+        self.kill_machines(*holders)
         self.troth("resume", job)
         self.await_legs()
         self.assert_refused("the last copies", "forget", "--dir", self.dir, *holders)

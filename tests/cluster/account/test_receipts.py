@@ -91,9 +91,9 @@ class AnnexTest(PastCase):
         self.start_keepers(*voters)
         eventually("the result is listed", lambda: self.status()["set_aside"][0]["state"] == "done")
         eventually("the machine is down", lambda: self.machine(away)["state"] == "down")
-        self.assert_refused(name, "forget", "--dir", self.dir, away)
+        self.assert_refused(name, "forget", "--dir", self.dir, "--unheard", away)
         self.troth("delete", name)
-        self.troth("forget", away)
+        self.troth("forget", "--unheard", away)
 
     def test_a_segment(self) -> None:
         self.assert_keeps_its_machine(SEGMENT)

@@ -67,7 +67,7 @@ class StallTest(RaceCase):
         first, second = (f"127.0.0.1:{self.reserve_port()}" for _ in range(2))
         self.succeed("keeper", "--dir", self.folder(asked), "--detach", "--listen", first)
         self.succeed("keeper", "--dir", self.folder(holder), "--detach", "--listen", second, "--join", first)
-        self.troth("forget", "--connect", first, lost)
+        self.troth("forget", "--connect", first, "--unheard", lost)
         self.assertEqual(self.troth("result", report["id"]), "hello\n")
 
     def test_a_machine_retires_although_a_result_has_lost_both_copies(self) -> None:

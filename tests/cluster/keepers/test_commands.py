@@ -75,7 +75,7 @@ class StalledUpTest(ClusterTest):
         self.troth("down")
         (self.folder("m1") / "retired").touch()  # as a retirement leaves it, if the power then fails
         self.assert_refused("troth forget m1", "up", "--dir", self.dir)
-        self.troth("forget", "m1")
+        self.troth("forget", "--unheard", "m1")
         self.wait(self.submit())
 
     def test_a_keeper_stays_when_another_cluster_takes_its_only_peers_port(self) -> None:

@@ -419,7 +419,7 @@ class PartialCopyTest(KeeperCase):
         self.troth("down")
         for index in (1, 2):
             self.start_copied(index)
-        self.succeed("forget", "--dir", "copy1", "m0")
+        self.succeed("forget", "--dir", "copy1", "--unheard", "m0")
         self.succeed("ready", "--dir", "copy1", "--machines", 2)
         self.keeper(0, machines=1)
         self.succeed("down", "--dir", "copy1")

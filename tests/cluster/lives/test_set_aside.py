@@ -378,7 +378,7 @@ class SplitTest(SetAsideCase):
             if names:
                 self.assert_refused(names[other], "forget", "--dir", self.dir, other)
                 self.assertFalse(self.status()["coordinator"] and not self.status()["problem"])
-            self.succeed("forget", "--dir", self.folder(own), other)  # which has no receipts
+            self.succeed("forget", "--dir", self.folder(own), "--unheard", other)  # which has no receipts
             names[own] = self.finish("a", own)
         self.troth("down")
         for own, name in names.items():

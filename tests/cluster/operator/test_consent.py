@@ -29,7 +29,7 @@ class ConsentTest(ByHand):
                     eventually(f"{awaited} is awaited", lambda: f"waiting for {awaited};" in self.problem_at("m0"))
                 finally:
                     forget.kill()
-        self.troth("forget", "m3", "m4")
+        self.troth("forget", "--unheard", "m3", "m4")
         self.wait(self.submit())
 
     def test_forgetting_one_machine_does_not_excuse_the_empty_disks_of_others(self) -> None:

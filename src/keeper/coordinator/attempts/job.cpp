@@ -50,14 +50,11 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
     result_ = std::make_unique<KeptFiles>(leadership, id, record_.life);
     for (const KeptFile& file : keeper::kept_files(record_)) result_->add(file, {}, true);
   }
+  take_up_inputs();
   if (ended()) {
     pack_report();
     return;
   }
-  inputs_ = std::make_unique<BlobReplicator>(
-      leadership,
-      BlobReplicator::Charge{
-          id, record_.life, kept_blobs(record_), false, record_.copies, {}, record_.lacking, accepted});
   if (!accepted) record_.accepted_by_copy = name_of_copy(leadership.machine);
   resumes_finishing_ = !record_.result_figures.is_null();
   looks_until_ = now() + sighting_patience;
@@ -93,6 +90,19 @@ Job::Job(Leadership& leadership, JobRecord record, bool accepted, std::vector<Ma
   note_groups(spent.groups);
   if (record_.held && !latest_.empty()) waiting_ = last_failure_ + unsaved_work;
   history().end(stopped_because.empty() ? "the coordinator changed" : stopped_because, unix_seconds());
+}
+
+void Job::take_up_inputs() {
+  inputs_.reset();
+  if (!keeps_inputs(saved_)) return;
+  inputs_ = std::make_unique<BlobReplicator>(leadership_, BlobReplicator::Charge{saved_.submission.id,
+                                                                                 saved_.life,
+                                                                                 kept_blobs(saved_),
+                                                                                 false,
+                                                                                 saved_.copies,
+                                                                                 {},
+                                                                                 saved_.lacking,
+                                                                                 accepted_});
 }
 
 // `tally` is the last of an attempt that is over.
@@ -323,13 +333,18 @@ bool Job::seeks_result() {
       figures["result_files"] = found_->count_files();
       if (const auto objection = found_->objection(result_->at(record_.result.hash).copies(), whereabouts()))
         objection->empty() ? end_with_result(std::move(figures)) : end("failed", *objection);
+      else
+        waiting_ = found_->waiting();
       return true;
     }
     waiting_ = "its result has been found, and needs two copies";
     if (!result_->is_lost()) return true;
   }
-  waiting_ = "its program or an input is gone, but a machine that has not answered may have its result";
-  return !sighting.all_answered || placement_.misses_sound_machine(leadership_.roster.fleet(), now());
+  const std::string absentee = leadership_.roster.describe_absentee();
+  waiting_ = "its program or an input is gone, but that or its result may be on " +
+             (absentee.empty() ? "a machine that has not answered" : absentee);
+  return !sighting.all_answered || awaits_unnamed_holder() ||
+         placement_.misses_sound_machine(leadership_.roster.fleet(), now());
 }
 
 Json Job::spent_figures() const {
@@ -368,6 +383,7 @@ void Job::repair() {
   }
   advance_some(recorded);
   if (is_dormant()) return guard_inputs();
+  if (inputs_ && ended() && keeps_inputs(saved_)) record_copies(*inputs_);
   if (!result_ || !ended()) return;
   record_copies(result_->at(record_.result.hash));
   if (std::ranges::count_if(record_.segments, std::bind_front(&KeptFiles::update, result_.get())) > 0) save();
@@ -444,7 +460,7 @@ void Job::end(const std::string& state, const std::string& error) {
     record_.figures["tasks"] = std::max(kept_tasks, record_.earlier_tasks + record_.groups.tasks);
     if (state == "cancelled" && !found_ && !record_.result.hash.empty())
       record_.figures["discarded_result"] = record_.result.hash;
-    record_.copies.clear();
+    if (!is_too_old(record_)) record_.copies.clear();
     record_.result = {};
     record_.segments.clear();
   } else if (current_) {
@@ -471,7 +487,7 @@ void Job::end(const std::string& state, const std::string& error) {
   placement_ = Placement(0, false, {});
   const auto record_end = [this] {
     save([this] {
-      inputs_.reset();
+      take_up_inputs();
       delivery_.reset();
       for (const std::string_view prefix : job_prefixes) publish(prefix, nullptr);
     });
@@ -533,9 +549,9 @@ Json Job::summary() const {
     if (!result_->problem().empty()) summary["note"] = "the result lacks a copy: " + result_->problem();
   }
   if (mailbox_) summary["mail_is_safe"] = mailbox_->is_secure();
+  if (keeps_inputs(saved_)) summary["input_copies"] = saved_.copies;
   if (ended()) return summary;
 
-  summary["input_copies"] = saved_.copies;
   summary["last_failure"] = last_failure_;
   if (record_.attempts == saved_.attempts) summary["history"] = record_.history;
   summary["waiting"] = leave_of_all() && crew_.is_vacating() ? "saving the work of its groups" : waiting_;

@@ -49,7 +49,8 @@ class Job {
   // A machine that is away may have files of which the catalog names only earlier holders.
   [[nodiscard]] bool awaits_unnamed_holder() const {
     return record_.may_have_lost_past && !has_ended(record_.state) &&
-           placement_.misses_sound_machine(leadership_.roster.fleet(), now());
+           (!leadership_.roster.unheard().empty() ||
+            placement_.misses_sound_machine(leadership_.roster.fleet(), now()));
   }
   // Records that a file is about to be emitted with those libraries open. Returns the job's error, or "".
   [[nodiscard]] std::string note_emitters(const launch::LibraryCopies& libraries);
@@ -134,6 +135,7 @@ class Job {
   void pack_report();
   [[nodiscard]] JobRecord with_report(JobRecord record) const;
   [[nodiscard]] std::vector<FileRow> file_rows() const;  // in job_needs.cpp
+  void take_up_inputs();
   void guard_inputs();
   void keep_result(const Blob& result, const std::vector<Blob>& segments);
   void look_where_sighted(const Sighting& sighting);

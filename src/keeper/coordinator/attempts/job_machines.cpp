@@ -222,9 +222,11 @@ void Job::order_attempt() {
     std::ranges::copy_if(order.machines, std::back_inserter(checkpointed_on_),
                          [&](const std::string& name) { return !known.contains(name); });
     const std::set<std::string> working(order.machines.begin(), order.machines.begin() + order.working);
+    const std::set<std::string> leavers = leadership_.roster.leavers_with_stake(record_.submission.id);
     Names others;
     for (const auto& [name, entry] : leadership_.roster.entries()) {
-      if (entry.state == "up" && !working.contains(name) && (root_at_ || known.contains(name)))
+      if (entry.state == "up" && !working.contains(name) &&
+          (root_at_ || known.contains(name) || leavers.contains(name)))
         others.push_back(name);
     }
     if (!others.empty() && !restarts_.doubts_every_copy()) {
@@ -309,8 +311,8 @@ void Job::shelter_checkpoint() {
   std::ranges::copy_if(
       record_.checkpointed_on, std::back_inserter(checkpointed_on_),
       [this](const std::string& name) { return std::ranges::count(checkpointed_on_, name) == 0; });
-  // One that is leaving may have been spared while too few that stay were up.
-  std::set<std::string> spared;
+  // One that is leaving may have been spared while too few that stay were up, or have parts by chance.
+  std::set<std::string> spared = roster.leavers_with_stake(record_.submission.id);
   for (const Names& holders : shelter_.holders) {
     std::ranges::copy_if(holders, std::inserter(spared, spared.end()),
                          std::bind_front(&Roster::is_retiring, &roster));

@@ -27,7 +27,8 @@ std::vector<FileRow> Job::file_rows() const {
   using enum FileRow::Stage;
   std::vector<FileRow> rows;
   const FileRow::Stage of_inputs = accepted_ ? recorded : (writes_ > 0 ? being_recorded : tentative);
-  if (!ended()) rows.push_back({*inputs_, Need::Kind::inputs, of_inputs, machines_of(saved_.copies)});
+  if (inputs_ && keeps_inputs(saved_))
+    rows.push_back({*inputs_, Need::Kind::inputs, of_inputs, machines_of(saved_.copies)});
   const auto add_result = [&](const Blob& blob, const std::vector<Copy>& copies) {
     const FileRow::Stage stage = ended() ? recorded : (record_.state == "done" ? being_recorded : tentative);
     rows.push_back(

@@ -35,7 +35,8 @@ std::string Job::loss_of_source() const {
     if (job == nullptr) {
       fate = "is gone";
     } else if (job->saved_.state == "done") {
-      fate = job->result_->is_lost() ? "has lost every copy of a part of its result" : "";
+      const bool may_be_away = !leadership_.roster.unheard().empty() || awaits_unnamed_holder();
+      fate = job->result_->is_lost() && !may_be_away ? "has lost every copy of a part of its result" : "";
     } else if (job->ended()) {
       fate = "has ended as " + job->saved_.state;
     }

@@ -129,6 +129,8 @@ void BlobReplicator::list_need(Account& account, Need need) {
   // The next try asks those that leave.
   if (charge_.recorded && out_of_reach() && judged_version_ != roster.version() && !account.are_dead())
     std::ranges::copy(account.machines(), std::back_inserter(need.holders));
+  if (charge_.recorded && out_of_reach() && account.are_dead())
+    std::ranges::set_intersection(account.machines(), roster.unheard(), std::back_inserter(need.holders));
   if (!account.concerns(need.holders)) return;
   need.detail = problem_;
   need.checked = confirmed();
@@ -321,6 +323,7 @@ void BlobReplicator::advance() {
   if (!census.is_one_machine()) try_->disks = leadership_.disks;
   try_->asks_all = must_ask_all_ || leadership_.roster.count_up() <= max_candidates;
   try_->has_met_all = leadership_.roster.any_suspect().empty();
+  try_->arrivals = leadership_.roster.arrivals();
   try_->rereads = must_reread_;
   try_->marks = !charge_.recorded;
   try_->keeps_together = charge_.recorded
@@ -468,9 +471,10 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
     return leadership_.roster.find(copy.machine) != nullptr && !leadership_.roster.is_up(copy.machine);
   });
   // A catalog that has gone back names the holders of its time, so any machine may have the files.
-  has_searched_ = outcome.copies.empty() &&
-                  (has_searched_ || (ended->asks_all && ended->has_met_all && outcome.silent.empty()));
-  const bool must_search = charge_.recorded && !outcome.lost_hash.empty() && !may_return && !has_searched_;
+  if (ended->asks_all && ended->has_met_all && outcome.silent.empty()) searched_at_ = ended->arrivals;
+  if (!outcome.copies.empty()) searched_at_.reset();
+  const bool must_search =
+      charge_.recorded && !outcome.lost_hash.empty() && !may_return && searched_at_ != ended->arrivals;
   lost_hash_ =
       may_return || must_search || tried_version_ != leadership_.roster.version() ? "" : outcome.lost_hash;
   conditions_ = outcome.conditions;

@@ -104,6 +104,7 @@ class BlobReplicator {
     bool has_one_kernel = false;       // so that all disks look alike
     bool asks_all = false;             // that are up
     bool has_met_all = false;          // no machine was a suspect
+    std::uint64_t arrivals = 0;        // as the roster had them
     bool rereads = false;
     bool marks = false;
     bool keeps_together = false;
@@ -145,7 +146,8 @@ class BlobReplicator {
   std::string problem_;
   bool must_reread_ = false;
   bool must_ask_all_ = false;
-  bool has_searched_ = false;  // every machine, since a copy was last found
+  // The roster's arrivals when every machine was last asked, unless a copy has been found since.
+  std::optional<std::uint64_t> searched_at_;
   bool refuses_ = false;
   unsigned unmarkings_ = 0;  // under way
   Action on_unmarked_;

@@ -27,7 +27,7 @@ std::string disagreement(const std::optional<ResultMail>& mail, Mailbox& mailbox
 std::optional<std::string> FoundResult::objection(const std::vector<Copy>& copies,
                                                   const Whereabouts& sources) {
   if (!std::exchange(is_reading_, true)) read(copies, digest_of_sources(sources));
-  if (!objection_ && agrees_ && find_letters() && record_letters()) objection_ = judge();
+  if (!objection_ && agrees_ && regain_letters()) objection_ = judge();
   return objection_;
 }
 
@@ -64,9 +64,32 @@ std::string FoundResult::judge() const {
       why, name_result(result_.job, "", result_.blob.hash));
 }
 
+bool FoundResult::lacks_letters() const {
+  for (const bool is_emitted : {false, true}) {
+    for (const auto& [name, hash] : is_emitted ? mail_->emitted : mail_->sent) {
+      if (mailbox_.named(is_emitted, name).empty()) return true;
+    }
+  }
+  return false;
+}
+
+// An ended job gets no more, so it does without a letter only once every machine has been found without it.
+bool FoundResult::regain_letters() {
+  const Roster& roster = leadership_.roster;
+  waiting_.clear();
+  if (!mail_) return true;
+  if (posts_ && posts_->empty() && found_at_ != roster.version()) posts_.reset();
+  if (!find_letters() || !record_letters()) return false;
+  if (!lacks_letters()) return true;
+  if (const std::string absentee = roster.describe_absentee(); !absentee.empty())
+    waiting_ =
+        "its result has been found, but some of its messages and emitted files may be only on " + absentee;
+  return waiting_.empty() && found_at_ == roster.version();
+}
+
 bool FoundResult::find_letters() {
   if (posts_) return true;
-  if (!mail_) return posts_.emplace().empty();
+  found_at_ = leadership_.roster.version();
   const Sighting sighting = leadership_.sight_result(result_.life, result_.blob.hash);
   const bool is_final =
       sighting.all_answered && sighting.are_annexes_read && leadership_.roster.any_suspect().empty();

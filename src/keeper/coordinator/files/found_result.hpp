@@ -24,12 +24,16 @@ class FoundResult {
   // Requires: the jobs that it reads have ended, and `sources` has their results.
   [[nodiscard]] std::optional<std::string> objection(const std::vector<Copy>& copies,
                                                      const Whereabouts& sources);
+  // Why it waits for a machine, or "".
+  [[nodiscard]] const std::string& waiting() const { return waiting_; }
   [[nodiscard]] std::uint64_t count_files() const { return result_.result_files; }
 
  private:
   void read(const std::vector<Copy>& copies, const std::string& sources);
   [[nodiscard]] std::string judge() const;
-  // These two return whether that is over.
+  [[nodiscard]] bool lacks_letters() const;
+  // These return whether that is over.
+  [[nodiscard]] bool regain_letters();
   [[nodiscard]] bool find_letters();
   [[nodiscard]] bool record_letters();
 
@@ -41,6 +45,8 @@ class FoundResult {
   std::optional<ResultMail> mail_;
   bool has_same_sources_ = false;
   std::optional<std::deque<Mailbox::Post>> posts_;  // with each letter once for each of its holders
+  std::uint64_t found_at_ = 0;                      // the roster's version then
+  std::string waiting_;
   std::optional<std::string> objection_;
   std::size_t tries_ = 0;
   bool is_reading_ = false;

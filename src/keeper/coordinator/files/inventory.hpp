@@ -19,11 +19,12 @@ struct Lot {
   bool is_of_groups = false;  // otherwise it is set aside
   std::string token{};        // as in a Stray
   bool is_result = false;     // the same
+  bool is_input = false;      // or a program
 
   auto operator<=>(const Lot&) const = default;
   [[nodiscard]] Need need_of(const std::set<std::string>& holders) const;
 };
-TROTH_JSON(Lot, job, life, is_of_groups, token, is_result)
+TROTH_JSON(Lot, job, life, is_of_groups, token, is_result, is_input)
 
 // Holders, by item. A file goes by its hash, and a part by name_of_part().
 using Holdings = std::map<std::string, std::set<std::string>>;

@@ -9,6 +9,7 @@ constexpr Timeout holder_patience{500};
 // A machine whose disk hangs stays up for a while, and must not hold up every client.
 constexpr Timeout canvass_patience{2000};
 constexpr Timeout first_canvass_patience{15000};
+constexpr Timeout hearing_gap{20};  // since a machine may fail to answer at once
 // A release lists every job's files, so it comes more seldom as they grow.
 constexpr std::size_t least_release_ticks = 3;
 constexpr std::size_t jobs_for_each_further_tick = 500;
@@ -54,6 +55,13 @@ void Repairer::advance() {
     if (copier->advance()) note_unwanted();  // so that machines report the new copies
   }
   if (is_inventory_due_) take_inventory();
+  const auto is_due = [this](const std::string& name) {
+    return leadership_.roster.is_up(name) && !asked_.contains(name);
+  };
+  if (now() >= next_hearing_ && std::ranges::any_of(leadership_.roster.unheard(), is_due)) {
+    next_hearing_ = now() + hearing_gap;
+    release_files();
+  }
   if (!last_visited_) return;
   auto next = jobs_.upper_bound(*last_visited_);
   for (; next != jobs_.end() && busy_.size() < max_repairs; ++next) {
@@ -153,14 +161,22 @@ void Repairer::take_inventory() {
   std::map<Lot, Holdings> seen;
   for (const Lot& lot : inventory_.lots(false)) seen[lot];
   std::vector<const Stray*> results;
+  std::set<std::string> done;  // lives, which need their inputs no more
   for (const auto& [name, entry] : roster.entries()) {
     const std::vector<Stray>* const strays = strays_on(entry);
     if (strays == nullptr) continue;
     for (const Stray& stray : *strays) {
-      if ((!stray.is_result && !stray.is_annex) || stray.is_provisional || !is_set_aside(stray)) continue;
-      seen[{stray.job, stray.life, false, stray.token, stray.is_result}][stray.blob.hash].insert(name);
+      if (stray.is_provisional || !is_set_aside(stray)) continue;
+      const bool is_input = !stray.is_result && !stray.is_annex;
+      seen[{stray.job, stray.life, false, stray.token, stray.is_result, is_input}][stray.blob.hash].insert(
+          name);
       if (stray.is_result && !stray.is_damaged) results.push_back(&stray);
     }
+  }
+  for (const Stray* const result : results) {
+    const auto inputs = seen.find({.job = result->job, .life = result->life, .is_input = true});
+    if (inputs != seen.end()) inputs->second.clear();
+    done.insert(result->life);
   }
   std::map<Lot, Holdings> sought = seek_annexes(results, seen);
   for (const auto& [lot, holdings] : sought) seen[lot];
@@ -171,6 +187,8 @@ void Repairer::take_inventory() {
       if (entry == nullptr || strays_on(*entry) != nullptr ||
           (entry->state == "up" && !entry->report.keeps_files))
         return false;
+      if (lot.is_input)
+        return !done.contains(lot.life) && is_set_aside({.job = lot.job, .blob = {hash}, .life = lot.life});
       const auto is_wanted_as = [&](bool result) {
         return is_set_aside({.job = lot.job,
                              .blob = {hash},
@@ -182,6 +200,19 @@ void Repairer::take_inventory() {
       return is_wanted_as(true) && is_wanted_as(false);
     };
     inventory_.update(lot, std::move(each.second), may_have, std::move(sought[lot]));
+  }
+  note_heard();
+}
+
+// Writes land in order, so the catalog has the inventory first.
+void Repairer::note_heard() {
+  Roster& roster = leadership_.roster;
+  for (const std::string& name : std::set(roster.unheard())) {
+    const Roster::Entry& entry = *roster.find(name);
+    const auto told = told_.find(name);
+    if (told != told_.end() && told->second.boot == entry.report.member.boot &&
+        told->second.has_named_unlisted && (told->second.strays || !entry.report.keeps_files))
+      roster.note_heard(name);
   }
 }
 
@@ -308,7 +339,8 @@ bool Repairer::is_spent(const Stray& stray) const {
            (found != jobs_.end() && found->second->ended() && found->second->record().result.hash == hash);
   }
   if (stray.life.empty() && deleted_.has_had_id(stray.job)) return true;
-  if (const std::string later = latest_deleted(stray.job); !later.empty() && began_before(stray.life, later))
+  if (const std::string later = latest_deleted(stray.job);
+      !later.empty() && began_before(stray.life, later) && deleted_.may_have(stray.life))
     return true;
   if (stray.is_unaccepted && job_of(stray) == nullptr) return true;
   if (found == jobs_.end() || !found->second->accepted()) return false;
@@ -547,6 +579,8 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       request["standing"] = standing_results();
       request["present"] = present_lives();
     }
+    if (!told.has_named_unlisted) request["wants_unlisted"] = true;
+    if (!told.forgotten.empty()) request["forgotten"] = std::exchange(told.forgotten, {});
     if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
     if (std::exchange(told.deletions, count_fates()) != count_fates()) {
       Deletions gone = deleted_;
@@ -566,7 +600,14 @@ std::vector<Repairer::Release> Repairer::due_releases() {
     if ((may_have_any && std::exchange(told.version, version_) != version_) || request.contains("closes")) {
       Names wanted;
       for (const auto& [id, job] : jobs_) {
-        if (!deleted_.lives.contains(job->record().life)) job->list_kept(name, wanted);
+        if (deleted_.lives.contains(job->record().life)) continue;
+        const std::size_t first = wanted.size();
+        job->list_kept(name, wanted);
+        // It may be making again what a lost past has confirmed, which stays set aside meanwhile.
+        if (!job->record().may_have_lost_past || job->ended()) continue;
+        for (const std::string& file : std::span(wanted).subspan(first)) {
+          if (!job->keeps(file.substr(id.size() + 1))) request["unrecorded"].push_back(file);
+        }
       }
       request.update({{"wanted", wanted}, {"spent", spent_among(told)}, {"stamp", leadership_.next_stamp()}});
     }
@@ -617,11 +658,19 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
     }
   }
   told.knows_revived = told.revived.empty();
+  Roster& roster = leadership_.roster;
+  if (answer.contains("unlisted")) {
+    for (const auto& [name, address] : answer["unlisted"].items()) {
+      roster.note_unlisted(name, address);
+      if (roster.find(name) == nullptr) told.forgotten.push_back(name);
+    }
+    told.has_named_unlisted = true;
+  }
+  is_inventory_due_ = is_inventory_due_ || roster.unheard().contains(machine);
   if (!answer.contains("strays")) return;
   is_inventory_due_ = is_inventory_due_ || (!told.strays && !strays.empty());
   told.strays = std::move(strays);
-  if (answer.contains("last_stakes"))
-    leadership_.roster.note_closed(machine, told.boot, answer["last_stakes"]);
+  if (answer.contains("last_stakes")) roster.note_closed(machine, told.boot, answer["last_stakes"]);
   for (const Stray& stray : *told.strays) {
     const bool is_not_its_jobs = job_of(stray) != nullptr && is_set_aside(stray);
     if (stray.is_result && (stray.life.empty() ? has_successor(stray) : is_not_its_jobs))

@@ -72,6 +72,8 @@ class Repairer {
     std::set<std::string> undeleted;           // those that are set aside, once it has been told
     bool is_briefed = false;                   // on the catalog's jobs
     bool knows_revived = false;                // it has answered that, and what followed from it
+    bool has_named_unlisted = false;           // machines
+    Names forgotten;                           // those of them that are, until it is told
   };
   // A job that the catalog lacks, and whose result remains.
   struct Lost {
@@ -113,6 +115,7 @@ class Repairer {
   [[nodiscard]] std::map<Lot, Holdings> seek_annexes(const std::vector<const Stray*>& results,
                                                      const std::map<Lot, Holdings>& seen) const;
   void take_inventory();
+  void note_heard();
   [[nodiscard]] bool awaits_any() const;
   [[nodiscard]] Names unheard_in(const Account& account) const;  // being down
   void note_answer(const std::string& machine, const Json& answer, std::vector<Stray> strays);
@@ -141,6 +144,7 @@ class Repairer {
   SetAsideCopier marked_copier_{leadership_, true};
   std::uint64_t guarded_version_ = 0;  // of the roster
   std::optional<Instant> canvass_ends_;
+  Instant next_hearing_;
   std::string last_told_;
   std::uint64_t version_ = 1;    // grows when some kept files are no longer wanted
   std::set<std::string> asked_;  // the machines whose answers are awaited

@@ -14,13 +14,17 @@ bool SetAsideCopier::lacks_a_copy(const KeptFile& file) const {
 }
 
 void SetAsideCopier::begin_repairs(const SetAside& entry, const std::vector<KeptFile>& files) {
+  const auto is_input = [&](const Blob& blob) {
+    return std::ranges::any_of(entry.inputs,
+                               [&](const KeptFile& each) { return each.blobs.front().hash == blob.hash; });
+  };
   const auto begin = [&](const KeptFile& batch) {
     const auto marked = std::make_shared<std::set<std::string>>();
     if (keeps_marks_) std::ranges::transform(batch.blobs, std::inserter(*marked, marked->end()), &Blob::hash);
     const BlobReplicator::Charge charge{.job = entry.id,
                                         .life = entry.life,
                                         .blobs = batch.blobs,
-                                        .is_result = true,
+                                        .is_result = !is_input(batch.blobs.front()),
                                         .copies = batch.copies,
                                         .unrecorded = marked};
     const auto repair = std::make_shared<Repair>(
@@ -28,7 +32,7 @@ void SetAsideCopier::begin_repairs(const SetAside& entry, const std::vector<Kept
     for (const Blob& blob : batch.blobs) repair_by_hash_[blob.hash] = repair;
     repairs_.push_back(repair);
   };
-  std::map<Names, KeptFile> batches;  // by their holders
+  std::map<std::pair<Names, bool>, KeptFile> batches;  // by their holders and kind
   for (const KeptFile& file : files) {
     const Blob& blob = file.blobs.front();
     if (repair_by_hash_.contains(blob.hash)) continue;
@@ -36,7 +40,9 @@ void SetAsideCopier::begin_repairs(const SetAside& entry, const std::vector<Kept
       begin(file);
       continue;
     }
-    const auto batch = batches.try_emplace(machines_of(file.copies), KeptFile{.copies = file.copies}).first;
+    const auto batch =
+        batches.try_emplace({machines_of(file.copies), is_input(blob)}, KeptFile{.copies = file.copies})
+            .first;
     batch->second.blobs.push_back(blob);
     if (batch->second.blobs.size() == max_letters_in_page) begin(batches.extract(batch).mapped());
   }

@@ -52,6 +52,8 @@ Roster::Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& 
   if (saved.contains("dropped")) saved["dropped"].get_to(dropped_);
   if (saved.contains("founders")) saved["founders"].get_to(founders_);
   if (saved.contains("forgotten")) saved["forgotten"].get_to(forgotten_);
+  const bool is_new_timeline = !saved.contains("timeline") || saved["timeline"] != ledger.moment().timeline;
+  if (!is_new_timeline) saved.at("unheard").get_to(unheard_);
   const Timeout allowance = allowance_for(addresses.size());
   for (const auto& [name, address] : addresses.items()) {
     // The old board says who was alive a moment ago, and lacks those who had only just joined. Without one,
@@ -59,7 +61,8 @@ Roster::Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& 
     const Presence last = tree.presence_of(name);
     const bool starting = last.boot.empty() && (tree.members() == 0 || !last.state.empty());
     Entry& entry = entries_[name];
-    entry.saved = true;
+    if (is_new_timeline) unheard_.insert(name);
+    entry.saved = !unheard_.contains(name);
     entry.report.member = {.name = name,
                            .address = last.boot.empty() ? address.get<std::string>() : last.address,
                            .boot = last.boot,
@@ -83,6 +86,7 @@ Roster::Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& 
 
 void Roster::on_report(const Report& report) {
   const std::string& name = report.member.name;
+  if (report.keeps_files && !entries_.contains(name)) unheard_.insert(name);
   Entry& entry = entries_[name];
   const Report before = std::exchange(entry.report, report);
   add_last_stakes(entry.report);
@@ -344,6 +348,7 @@ void Roster::set_state(const std::string& name, const std::string& state) {
     log_line(fmt::format("{} is {}", name, state));
   entry.down_since = state == "down" ? std::min(entry.down_since, now()) : Instant::max();
   entry.state = state;
+  if (state == "up" && entry.report.keeps_files) ++arrivals_;
   if (state == "down") noticed_.erase(name);
   if (state == "suspect") {
     suspects_[name] = now();
@@ -459,6 +464,31 @@ bool Roster::has_lingering() const {
   return std::ranges::any_of(retiring_, [](const auto& each) { return each.second.lingers; });
 }
 
+void Roster::note_heard(const std::string& name) {
+  if (unheard_.erase(name) == 0) return;
+  save();
+  on_change_();
+}
+
+void Roster::note_unlisted(const std::string& name, const std::string& address) {
+  if (has_had(name)) return;
+  log_line(fmt::format("{} is listed, since it joined in a past that the catalog has lost", name));
+  entries_[name].report.member = {.name = name, .address = address};
+  unheard_.insert(name);
+  set_state(name, "down");
+  save();
+}
+
+std::string Roster::describe_absentee() const {
+  for (const std::string& name : unheard_) {
+    if (!is_up(name)) return name + "; start it, or use troth forget --unheard";
+  }
+  for (const auto& [name, entry] : entries_) {
+    if (entry.state != "up") return name + "; start it, or use troth forget";
+  }
+  return unheard_.empty() ? "" : *unheard_.begin() + ", which is being asked";
+}
+
 void Roster::drop(const std::string& name) {
   std::string address = entries_.at(name).report.member.address;
   forget(name);
@@ -473,6 +503,7 @@ void Roster::forget(const std::string& name) {
   if (departure_.name == name) departure_ = {};
   if (entries_.contains(name)) record_outcome(name, true);
   entries_.erase(name);
+  unheard_.erase(name);
   suspects_.erase(name);
   std::erase(forgotten_, name);
   if (forgotten_.size() == remembered_forgotten) forgotten_.erase(forgotten_.begin());
@@ -501,9 +532,11 @@ void Roster::save_at_once() {
     addresses[name] = entry.report.member.address;
     budgets[name] = entry.report.member.memory_bytes;
   }
-  const Json members{{"format", format_version}, {"addresses", addresses},  {"budgets", budgets},
-                     {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name},
-                     {"dropped", dropped_}};
+  const Json members{
+      {"format", format_version}, {"addresses", addresses},  {"budgets", budgets},
+      {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name},
+      {"dropped", dropped_},      {"unheard", unheard_},     {"timeline", ledger_.moment().timeline}};
+  for (const std::string& name : unheard_) addresses.erase(name);
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;
     for (auto& [name, entry] : entries_) entry.saved = entry.saved || addresses.contains(name);

@@ -7,6 +7,9 @@
 //
 // Where the SilenceRecord allows it, a silent machine that runs a job is *written off* sooner. To jobs it is
 // then as if down. To all else it is still a suspect, so if it returns it has cost only their restart.
+//
+// A machine is *unheard* from the start of a timeline until it has said what it keeps, and whom it knows.
+// Till then it may have any file of a lost past.
 #pragma once
 
 #include "control/policy.hpp"
@@ -34,7 +37,7 @@ class Roster {
     bool has_had_state = false;  // other than the doubt with which a coordinator begins
     Loss loss = Loss::closed;    // of a suspect
     std::shared_ptr<Call> call;  // that is due or under way
-    bool saved = false;          // in the catalog
+    bool saved = false;          // in the catalog, and as heard
     bool written_off = false;    // of a suspect
     Duration silence{};          // of a suspect, as far as is known, unless its link has only closed
     // Of the last time that it was lost, by the Unix clock.
@@ -88,6 +91,10 @@ class Roster {
   // Such a keeper refuses copies, and has said since what it has. `stores` are those of its checkpoints.
   void note_closed(const std::string& name, const std::string& boot, const Names& stores);
   [[nodiscard]] bool is_closed(const std::string& name) const;
+  // Requires: the catalog is being given all that it has shown.
+  void note_heard(const std::string& name);
+  // A keeper knows it from another timeline. Unless it has been forgotten, it is listed as down and unheard.
+  void note_unlisted(const std::string& name, const std::string& address);
   // Requires: the machine is not up.
   void forget(const std::string& name);
   // Writes the list now, so that the catalog has it before any later write.
@@ -98,6 +105,11 @@ class Roster {
   [[nodiscard]] bool has_had(const std::string& name) const;
 
   [[nodiscard]] const Entries& entries() const { return entries_; }
+  [[nodiscard]] const std::set<std::string>& unheard() const { return unheard_; }
+  // Names a machine that is unheard, or else is not up, with advice for the user. "" if there is none.
+  [[nodiscard]] std::string describe_absentee() const;
+  // Grows when a machine that keeps files comes up.
+  [[nodiscard]] std::uint64_t arrivals() const { return arrivals_; }
   // Every Member::founds_at that has been reported, also by machines that have since been forgotten.
   [[nodiscard]] const std::set<std::string>& founders() const { return founders_; }
   [[nodiscard]] const NamedAddresses& dropped() const { return dropped_; }
@@ -173,6 +185,8 @@ class Roster {
   Lifetime lifetime_;
   Entries entries_;
   std::map<std::string, Instant> suspects_;
+  std::set<std::string> unheard_;
+  std::uint64_t arrivals_ = 0;
   Sluggishness sluggishness_;
   SilenceRecord silences_;
   std::set<std::string> working_;  // that run a job, and are not down
