@@ -14,6 +14,7 @@ constexpr Duration gathering_gap = 500ms;
 constexpr Duration longest_gathering = 3s;
 constexpr Duration longest_listed_dead = 1h;
 constexpr Duration drop_period = 1s;
+constexpr const char* coordinator_leaves = "the coordinator is leaving";
 
 // Groups that run make their next checkpoints.
 bool rests_with_groups(const Job& job) {
@@ -81,7 +82,7 @@ void Departures::take_census() {
   remaining_domains_.clear();
   for (const auto& [name, entry] : roster.entries()) {
     const double notice = entry.report.notice_seconds;
-    newcomers += known_.insert(name).second ? 1U : 0U;
+    newcomers += known_.insert(name).second && entry.state != "down" ? 1U : 0U;
     if ((entry.state != "up" || notice > 0) && !replaced_.contains(name))
       absent.emplace(entry.down_since, name);
     if (notice > 0) noticed_[name] = entry.report.member.boot;
@@ -146,7 +147,27 @@ bool Departures::should_resign() const {
   const std::optional<Instant> cut_by = own->second.cut_by;
   if (cut_by && now() >= *cut_by - FinalCut::longest_patience / 6) return true;
   return std::ranges::none_of(active_, is_tied) &&
-         (cut_by || !hold_up_.empty() || std::ranges::any_of(active_, runs));
+         (cut_by || (!has_straggler() && (!hold_up().empty() || std::ranges::any_of(active_, runs))));
+}
+
+bool Departures::is_straggler(const Job& job) const {
+  return job.attempt() != nullptr && stragglers_.contains(job.attempt()->token);
+}
+
+bool Departures::has_straggler() const {
+  return std::ranges::any_of(active_, [this](const auto& each) { return is_straggler(*each.second); });
+}
+
+void Departures::note_stragglers() {
+  if (hold_up_.empty() || now() < held_up_at_ + FinalCut::longest_patience) return;
+  for (const auto& [sequence, job] : active_) {
+    if (job->attempt() != nullptr) stragglers_.insert(job->attempt()->token);
+  }
+}
+
+// The last straggler must not start again before the next advance().
+std::string Departures::hold_up() const {
+  return hold_up_.empty() && !stragglers_.empty() && !has_straggler() ? coordinator_leaves : hold_up_;
 }
 
 bool Departures::have_jobs_stopped() const {
@@ -160,6 +181,7 @@ void Departures::advance() {
   if (now() < gathered_at_) return;
   const auto own = leaving_.find(leadership_.machine.self.name);
   const std::optional<Instant> cut_by = own == leaving_.end() ? std::nullopt : own->second.cut_by;
+  if (own != leaving_.end() && !cut_by) note_stragglers();
   const bool resigns = should_resign();
   const bool all_stop = cut_by && staying_ == 0;
   // Only a holder stands at once, so the jobs work on until there is one that stays.
@@ -167,12 +189,14 @@ void Departures::advance() {
       !names.empty() && now() < gathered_at_ + longest_gathering &&
       std::ranges::none_of(names, [this](const std::string& name) { return leadership_.roster.stays(name); }))
     return;
-  hold_up_ = all_stop ? "every machine has notice" : resigns ? "the coordinator is leaving" : "";
+  if (hold_up_.empty()) held_up_at_ = now();
+  hold_up_ = all_stop ? "every machine has notice" : resigns ? coordinator_leaves : "";
+  if (own == leaving_.end() || !has_straggler()) stragglers_.clear();
   for (const auto& [sequence, job] : active_) {
     if (job->attempt() == nullptr) continue;
     std::optional<Demand> demand = leaving_.empty() ? std::nullopt : demand_of(*job);
-    if (resigns && !(demand && demand->forced))
-      demand = {.reason = hold_up_,
+    if ((resigns || is_straggler(*job)) && !(demand && demand->forced))
+      demand = {.reason = all_stop ? hold_up_ : coordinator_leaves,
                 .patience = cut_by ? *cut_by - now() : FinalCut::longest_patience,
                 .forced = cut_by.has_value()};
     if (all_stop && demand && !job->record().submission.checkpoints) demand->patience = 0s;
@@ -297,6 +321,7 @@ void Departures::drop_dead() {
   const Names holding = holders();
   for (const auto& [name, entry] : roster.entries()) {
     if (entry.state == "down" && !leadership_.tree.reaches(name) && std::ranges::count(holding, name) == 0 &&
+        !roster.unheard().contains(name) &&
         (replaced_.contains(name) || entry.down_since < now() - longest_listed_dead))
       dead.push_back(name);
   }

@@ -3,7 +3,8 @@
 //
 // Machines that leave together are drained together. Each job makes one final cut and starts again without
 // them, while the Repairer copies their files and the catalog replaces its members. A new coordinator ends
-// every attempt, so one that is leaving has every job make its cut, starts none, and resigns.
+// every attempt, so one that is leaving has every job make its cut, starts none, and resigns. If it only
+// retires, a job that misses its cut becomes a *straggler*, and the others go on until that one has stopped.
 //
 // The disk of a machine that has been let go may be destroyed, and account_for() alone lets one go. A drain
 // needs its word twice: the machine then refuses copies and says what it has, and the second rests on that.
@@ -35,7 +36,7 @@ class Departures {
   // Has the catalog note where its groups' checkpoints lie, if it rests. Returns false if it is too soon.
   bool take_inventory(const Job& job);
   // Why no attempt may begin, or "".
-  [[nodiscard]] const std::string& hold_up() const { return hold_up_; }
+  [[nodiscard]] std::string hold_up() const;
   // Null if the machine has had no notice, and otherwise what it still waits for.
   [[nodiscard]] Json describe(const std::string& machine) const;
 
@@ -52,6 +53,9 @@ class Departures {
   void take_inventories();
   [[nodiscard]] std::optional<Demand> demand_of(const Job& job) const;
   [[nodiscard]] bool should_resign() const;
+  [[nodiscard]] bool is_straggler(const Job& job) const;
+  [[nodiscard]] bool has_straggler() const;
+  void note_stragglers();
   [[nodiscard]] bool have_jobs_stopped() const;
   [[nodiscard]] Names holders() const;
   [[nodiscard]] bool all_halt() const { return noticed_.size() == leadership_.roster.entries().size(); }
@@ -80,6 +84,8 @@ class Departures {
   Instant gathered_at_;    // until then, more machines may be about to join those that leave
   Instant gathers_until_;  // at the latest
   std::string hold_up_;
+  Instant held_up_at_;
+  std::set<std::string> stragglers_;  // their attempts' tokens
   std::set<std::string> known_;
   std::set<std::string>
       replaced_;  // those for which a new machine has joined while they were away or leaving
