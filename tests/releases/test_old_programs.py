@@ -8,7 +8,7 @@ import signal
 import tarfile
 import unittest
 
-from harness import BIN, eventually
+from harness import BIN, eventually, files_with
 from isolation import isolate
 from record import TOKENS
 from test_releases import HERE, ReleasesTest
