@@ -198,26 +198,29 @@ TEST(Eviction, WhatACheckpointHasIsNotWrittenAgain) {
 // Three budgets are made before the first cut, and read some time after it.
 struct Idle {
   static constexpr Word count = 3 * pieces_in_a_budget;
+  // They outlast the half second without cuts that follows one which has met the root waiting for room.
+  static constexpr Word pauses = 24;
 
   static future<Word> root(const Arguments& /*unused*/) {
     std::vector<future<Block>> blocks;
     for (Word word = 0; word < count; ++word) blocks.push_back(ready(filled(piece_bytes, word)));
     future<Word> sum = spawn<linger>();
-    for (int pauses = 0; pauses < 8; ++pauses) sum = spawn<Saved::pause>(sum);
+    for (Word made = 0; made < pauses; ++made) sum = spawn<Saved::pause>(sum);
     for (const future<Block>& block : blocks) sum = spawn<add_block>(sum, block);
     return sum;
   }
 };
 
 TEST(Eviction, WhatWasEvictedIsNotWrittenAgainByACheckpoint) {
-  const Program program = program_of<Idle::root>(Idle::count * (Idle::count - 1) / 2, Idle::count + 10);
+  const Program program = program_of<Idle::root>(Idle::count * (Idle::count - 1) / 2, Idle::count + Idle::pauses + 2);
   Settings settings = cramped(often_restored(1));
   settings.faults.abandon_one_in = 3;
   EXPECT_GT(run_seeds(6, settings, program)[Probe::restores], 6U);
   settings.faults = {};
-  const Probes probes = run_seeds(2, settings, program);
-  EXPECT_GE(probes[Probe::saved_bytes], budget_bytes * 2 * 3);
-  EXPECT_LE(probes[Probe::written_bytes], budget_bytes * 2 * 7 / 2);
+  constexpr Word seeds = 10;
+  const Probes probes = run_seeds(seeds, settings, program);
+  EXPECT_GE(probes[Probe::saved_bytes], budget_bytes * seeds * 3);
+  EXPECT_LE(probes[Probe::written_bytes], budget_bytes * seeds * 7 / 2);
 }
 
 // Machine 1 is lost with its waiting tasks. Another loads them, and must send them to its replacement.
