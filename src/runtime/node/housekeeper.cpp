@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t coarse_clock_step = 64;  // microseconds
 constexpr Duration longest_grace = std::chrono::milliseconds(50);
 constexpr Duration most_patience = std::chrono::milliseconds(1);
+// Nothing tells the Sweeper that a task is no longer needed, so it looks even while all workers sleep.
+constexpr Duration sweeper_rest = std::chrono::milliseconds(50);
 // A scan takes cache lines from every busy worker, so with more of them it comes less often.
 constexpr Duration scan_interval_each = std::chrono::microseconds(12);
 
@@ -128,10 +130,12 @@ Instant Housekeeper::next_deadline() const {
     return lingering_ && !lingering_->is_over() ? domain_.clock.now() + Lingering::tick : Instant::max();
   if (messenger_.has_mail() || waves_.has_news()) return {};
   const rma::Transport* const transport = messenger_.transport();
+  const bool may_sweep = domain_.has_watched.load(relaxed) && domain_.total(&WorkerState::unfinished) != 0;
+  const Instant next_sweep = may_sweep ? next_tick_ + sweeper_rest : Instant::max();
   return std::min({transport != nullptr ? transport->next_deadline() : Instant::max(),
                    rma::next_flush(domain_.uplink.ports), exchange_.next_deadline(),
                    conductor_.next_deadline(), checkpointer_.next_deadline(), balancer_.next_deadline(),
-                   survey_.next_deadline(), disk_worker_.next_deadline()});
+                   survey_.next_deadline(), disk_worker_.next_deadline(), next_sweep});
 }
 
 std::string Housekeeper::explain() const {

@@ -1,5 +1,7 @@
 #include "runtime/task/dropping.hpp"
 
+#include <deque>
+
 #include "runtime/domain/names.hpp"
 #include "runtime/task/cut.hpp"
 
@@ -12,23 +14,32 @@ using namespace std::string_view_literals;
 constexpr std::string_view dropped_text = "the task was dropped, since nobody could read its result\0"sv;
 constexpr std::size_t outermost_scopes = 4;
 constexpr std::size_t most_swept_at_once = 2048;
+// Following takes about as long as this many sweeps, and is worth that if it drops one task in so many.
+constexpr std::size_t sweeps_each_following = 16;
+constexpr std::size_t tasks_each_drop = 4;
 
 // Returns true if the task then waits for nothing, and so is the caller's. Otherwise it may become ready with
-// an input unset, which does no harm since it is dropped before it reads any.
-bool stop_waiting(Task& task) {
+// an input unset, which does no harm since it is dropped before it reads any. Only a promise's newest waiter
+// can leave, and `on_leaving` gets each such promise.
+template <class OnLeaving>
+bool stop_waiting(Task& task, const OnLeaving& on_leaving) {
   std::uint32_t removed = 0;
   const std::span<Waiter> waiters = task.awaited();
-  for (auto waiter = waiters.rbegin(); waiter != waiters.rend(); ++waiter)
-    removed += waiter->cell->remove_waiter(*waiter) ? 1 : 0;
+  for (auto waiter = waiters.rbegin(); waiter != waiters.rend(); ++waiter) {
+    if (!waiter->cell->remove_waiter(*waiter)) continue;
+    ++removed;
+    on_leaving(*waiter->cell);
+  }
   return removed != 0 && task.missing.fetch_sub(removed, std::memory_order_acq_rel) == removed;
 }
 
-bool take_if_unneeded(Task& task, bool closes_tables) {
+template <class OnLeaving>
+bool take_if_unneeded(Task& task, bool closes_tables, const OnLeaving& on_leaving) {
   const Duty duty = task.spec.duty();
   const bool is_unneeded = task.is_in_dropped_scope() ||
                            (task.spec.kind == forward_kind && has_no_reader(task)) ||
                            (duty == Duty::table && closes_tables);
-  return is_unneeded && !task.has_begun() && stop_waiting(task);
+  return is_unneeded && !task.has_begun() && stop_waiting(task, on_leaving);
 }
 
 Handle retained(const Handle& scope) {
@@ -45,6 +56,64 @@ std::size_t count_inherited(std::span<const Handle> outer) {
 }
 
 bool is_inner_gate(const Task* task) { return task->spec.duty() == Duty::gate && task->scope() != nullptr; }
+
+const Waiter* newest_waiter(const Cell& cell) { return Cell::waiters_in(cell.state.load(relaxed)); }
+
+// Finds the watched tasks that a drop may have made droppable, by what they depend on: their scope, the
+// readers of their result, and their place among a promise's waiters. It only compares addresses, since any
+// of those may have gone.
+class Suspects {
+ public:
+  struct Suspect {
+    std::uint64_t order;  // the same in every run, unlike addresses
+    std::uint64_t name;
+    Task* task;
+    bool is_queued;
+  };
+
+  // Requires: the task's shard is locked.
+  void add(Task& task) {
+    const std::uint64_t order = hash_of(task.result->address);
+    const auto depends_on = [&](const void* cause) { clues_.push_back({cause, order, all_.size()}); };
+    if (task.scope() != nullptr) depends_on(task.scope());
+    if (task.spec.kind == forward_kind) depends_on(task.result);
+    for (const Waiter& waiter : task.awaited()) {
+      if (newest_waiter(*waiter.cell) != &waiter) depends_on(&waiter);
+    }
+    all_.push_back({order, task.spec.name, &task, true});
+  }
+  // Queues all that were added.
+  void begin() {
+    std::ranges::sort(clues_, {}, [](const Clue& clue) { return std::pair(clue.cause, clue.order); });
+    for (Suspect& suspect : all_) queue_.push_back(&suspect);
+    std::ranges::sort(queue_, {}, &Suspect::order);
+  }
+  void note_change(const void* cause) {
+    for (const Clue& clue : std::ranges::equal_range(clues_, cause, {}, &Clue::cause)) {
+      if (Suspect& suspect = all_[clue.index]; !std::exchange(suspect.is_queued, true))
+        queue_.push_back(&suspect);
+    }
+  }
+  // Null once the queue is empty.
+  const Suspect* next() {
+    if (queue_.empty()) return nullptr;
+    Suspect* const suspect = queue_.front();
+    queue_.pop_front();
+    suspect->is_queued = false;
+    return suspect;
+  }
+
+ private:
+  struct Clue {
+    const void* cause;
+    std::uint64_t order;
+    std::size_t index;
+  };
+
+  std::vector<Suspect> all_;
+  std::vector<Clue> clues_;
+  std::deque<Suspect*> queue_;
+};
 
 }  // namespace
 
@@ -105,9 +174,10 @@ bool Sweeper::may_drop() const { return domain_.cut.epoch.load() > domain_.cut.k
 void Sweeper::tend() { sweep(most_swept_at_once, false); }
 
 bool Sweeper::is_settled() {
-  const std::size_t before = dropped_;
   sweep(SIZE_MAX, false);
-  return dropped_ == before;
+  // A drop may wake no worker, and then nothing else would have this asked again.
+  if (may_leave_more_) domain_.signals.wake_agent();
+  return !may_leave_more_;
 }
 
 bool Sweeper::close_tables() {
@@ -127,12 +197,13 @@ bool Sweeper::has_gate() const {
 }
 
 void Sweeper::sweep(std::size_t most, bool closes_tables) {
+  may_leave_more_ = false;
   if (!domain_.has_watched.load(relaxed) || !may_drop()) return;
   std::vector<Task*> unneeded;
   std::size_t seen = 0;
   const auto take = [&](Task* task) {
     ++seen;
-    if (!take_if_unneeded(*task, closes_tables)) return false;
+    if (!take_if_unneeded(*task, closes_tables, [&](const Cell&) { may_leave_more_ = true; })) return false;
     unneeded.push_back(task);
     return true;
   };
@@ -144,45 +215,49 @@ void Sweeper::sweep(std::size_t most, bool closes_tables) {
   for (Task* const task : unneeded) drop(*task);
   // Following looks at all, so it takes its turn with the sweeps.
   seen_by_following_ -= std::min(seen_by_following_, most);
-  while (seen_by_following_ < most_swept_at_once && std::exchange(has_dropped_inner_gate_, false))
-    follow_inner_gates();
+  // Work that makes a new scope at each step would outrun a drop that took one level at each sweep.
+  while (seen_by_following_ < most_swept_at_once && has_dropped_inner_gate_) {
+    const auto [looked_at, dropped] = follow(is_inner_gate);
+    seen_by_following_ += WatchedTasks::shard_count + looked_at;
+    has_dropped_inner_gate_ = dropped != 0;
+  }
+  // A chain, or a promise's many waiters, would take a sweep for each.
+  followed_in_vain_ -= std::min(followed_in_vain_, seen + 1);
+  if (may_leave_more_ && followed_in_vain_ == 0) {
+    const auto [looked_at, dropped] = follow([](const Task*) { return true; });
+    followed_in_vain_ = sweeps_each_following * (looked_at - std::min(looked_at, tasks_each_drop * dropped));
+  }
 }
 
-// Work that makes a new scope at each step would outrun a drop that took one level at each sweep.
-void Sweeper::follow_inner_gates() {
-  struct Gate {
-    const Cell* outer;
-    std::uint64_t order;
-    std::uint64_t name;
-    Task* task;
-  };
-  std::vector<Gate> gates;
-  std::vector<Gate> unneeded;
+Sweeper::Followed Sweeper::follow(bool (*is_followed)(const Task*)) {
+  Followed followed;
+  Suspects suspects;
   for (std::size_t shard = 0; shard < WatchedTasks::shard_count; ++shard) {
     const WatchedTasks::Locked tasks = domain_.watched.lock(flow_, shard);
-    seen_by_following_ += 1 + tasks->size();
+    followed.looked_at += tasks->size();
     for (Task* const task : *tasks) {
-      if (!is_inner_gate(task)) continue;
-      (task->is_in_dropped_scope() ? unneeded : gates)
-          .push_back({task->scope(), hash_of(task->result->address), task->spec.name, task});
+      if (is_followed(task)) suspects.add(*task);
     }
   }
-  std::ranges::sort(gates, {}, [](const Gate& gate) { return std::pair(gate.outer, gate.order); });
-  std::ranges::sort(unneeded, {}, &Gate::order);
-  while (!unneeded.empty()) {
-    const Gate gate = unneeded.back();
-    unneeded.pop_back();
+  suspects.begin();
+  const auto on_leaving = [&](const Cell& cell) { suspects.note_change(newest_waiter(cell)); };
+  while (const Suspects::Suspect* const suspect = suspects.next()) {
+    Task* const task = suspect->task;
     {
-      const WatchedTasks::Locked tasks = domain_.watched.lock(flow_, gate.name);
-      if (!tasks->contains(gate.task) || !is_inner_gate(gate.task) || !take_if_unneeded(*gate.task, false))
-        continue;
-      tasks->erase(gate.task);
+      const WatchedTasks::Locked tasks = domain_.watched.lock(flow_, suspect->name);
+      if (!tasks->contains(task) || !take_if_unneeded(*task, false, on_leaving)) continue;
+      tasks->erase(task);
     }
-    std::ranges::copy(std::ranges::equal_range(gates, &guarded_scope(*gate.task), {}, &Gate::outer),
-                      std::back_inserter(unneeded));
-    drop(*gate.task);
-    has_dropped_inner_gate_ = true;
+    // Its own scopes are as they were, and have many tasks.
+    for (const Handle& handle :
+         task->coroutine == nullptr ? task->arguments->handles() : std::span<Handle>()) {
+      if (handle.role != Role::scope) suspects.note_change(handle.cell);
+    }
+    drop(*task);
+    ++followed.dropped;
+    may_leave_more_ = true;
   }
+  return followed;
 }
 
 // Only its own worker may destroy a coroutine.

@@ -49,7 +49,7 @@ class Sweeper {
 
   // Looks at a few thousand.
   void tend();
-  // Looks at all, so that nothing starts in a job that seems quiet. Returns true if it dropped none.
+  // Looks at all, so that nothing starts in a job that seems quiet. Returns true if it changed nothing.
   bool is_settled();
   // For a job that would otherwise be deadlocked. Returns true if anything was dropped since the last call.
   bool close_tables();
@@ -57,9 +57,15 @@ class Sweeper {
   [[nodiscard]] bool has_gate() const;
 
  private:
+  struct Followed {
+    std::size_t looked_at = 0;
+    std::size_t dropped = 0;
+  };
+
   [[nodiscard]] bool may_drop() const;
   void sweep(std::size_t most, bool closes_tables);
-  void follow_inner_gates();
+  // Drops those that are unneeded, and those that this leaves so, in one pass.
+  Followed follow(bool (*is_followed)(const Task*));
   void drop(Task& task);
 
   Dataflow& flow_;
@@ -67,7 +73,9 @@ class Sweeper {
   std::size_t next_shard_ = 0;
   std::size_t dropped_ = 0;
   bool has_dropped_inner_gate_ = false;
+  bool may_leave_more_ = false;  // the last sweep has changed something
   std::size_t seen_by_following_ = 0;
+  std::size_t followed_in_vain_ = 0;  // as tasks for sweeps to look at
 };
 
 }  // namespace troth::runtime
