@@ -49,5 +49,49 @@ TEST(InPlace, UpdatesSurviveFaults) {
   EXPECT_GT(probes[Probe::restored_tasks], 0U);
 }
 
+// The budget has room for one of these, and not for two.
+constexpr std::size_t large_bytes = 5 << 20;
+constexpr std::uint64_t large_steps = 12;
+
+enum class Way : std::uint8_t { at_once, late, anew };
+
+Block advance(Block block, Way way) {
+  const std::uint64_t next = word_of(block) + 1;
+  if (way != Way::at_once) spend(3ms);
+  if (way == Way::anew) block = {};
+  block = way == Way::anew ? Block(large_bytes / sizeof next) : writable(std::move(block));
+  std::fill_n(block.mutable_data(), block.size(), next);
+  if (way == Way::at_once) spend(3ms);
+  return block;
+}
+
+template <Way HowUpdated>
+future<std::uint64_t> large_chain(const Arguments& /*arguments*/) {
+  future<Block> block = spawn<filled>(pinned_to(0), large_bytes, std::uint64_t{0});
+  for (std::uint64_t step = 0; step < large_steps; ++step)
+    block = spawn<advance>(pinned_to(0), std::move(block), HowUpdated);
+  return spawn<word_of>(pinned_to(0), std::move(block));
+}
+
+template <Way HowUpdated>
+void update_beside_checkpoints() {
+  const Program program = program_of<large_chain<HowUpdated>>(large_steps, large_steps + 3);
+  for (const Duration interval : {1ms, 7ms}) {
+    Settings settings = unruly(2);
+    settings.memory_bytes = 8 << 20;
+    settings.monitored = false;
+    settings.checkpoints = true;
+    settings.checkpoint_interval = interval;
+    EXPECT_GT(run_seeds(4, settings, program)[Probe::commits], 4U);
+    settings.faults.ended_attempts = 3;
+    settings.most_commits_before_end = 2;
+    EXPECT_GT(run_seeds(4, settings, program)[Probe::restored_tasks], 0U);
+  }
+}
+
+TEST(InPlace, ACheckpointLeavesRoomForAnUpdate) { update_beside_checkpoints<Way::at_once>(); }
+TEST(InPlace, AndForOneThatComesLateInItsTask) { update_beside_checkpoints<Way::late>(); }
+TEST(InPlace, AndForAValueThatTakesThePlaceOfItsInput) { update_beside_checkpoints<Way::anew>(); }
+
 }  // namespace
 }  // namespace troth::sim
