@@ -92,6 +92,9 @@ class Outlet final : public rma::Allocator {
   bool leaves_dormant = false;  // those that have their values are not added to that for now
   // Proxies that have only a tiny copy, unless they have been used again since. The oldest is first.
   std::optional<std::deque<Cell*>> tiny_copies;
+  // See Cascade, in promise/releases.hpp.
+  std::uint32_t cascade_depth = 0;
+  bool owes_link = false;  // it owes the release of a value that holds futures
   // The parcel whose head this thread read last, and the buffers that it named.
   std::pair<const Parcel*, NamedBuffers> arriving;
 

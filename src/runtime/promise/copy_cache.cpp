@@ -3,6 +3,7 @@
 #include "base/plant.hpp"
 #include "runtime/promise/export.hpp"
 #include "runtime/promise/look_ahead.hpp"
+#include "runtime/promise/releases.hpp"
 
 namespace troth::runtime {
 namespace {
@@ -117,12 +118,13 @@ bool CopyCache::linger(Link& link) {
   // on.
   const bool may_be_once = cell.is_set() ? (link.is_passing || is_cacheable(cell)) && !link.has_released
                                          : cell.address.creator == domain_.space;
+  const bool is_hot = (link.wide || link.is_hot) && (link.has_released || !cell.is_set());
   if (links_.hurried.load() || (may_be_once && !link.wide)) return false;
+  if (!is_hot && context_.outlet().cascade_depth >= Cascade::depth_after_lingering) return false;
   Directory directory(context_);
   if (!directory.make_findable(link)) return false;
   LinkDetails& details = directory.details(link);
   if (details.stay == 0) details.stay = links_.cache_size.past_of(hash_of(cell.address)).stay;
-  const bool is_hot = (link.wide || link.is_hot) && (link.has_released || !cell.is_set());
   link.state = Link::State::lingering;
   details.lingers_since = domain_.clock.now();
   links_.lingering_count.fetch_add(1);
@@ -252,6 +254,7 @@ Instant CopyCache::tend(Instant now, bool is_idle) {
       LockedLink link = take(due);
       if (!link) break;
       link->details.load(relaxed)->stay = stays.at(stay).next;
+      const Cascade cascade(context_, Cascade::depth_after_lingering);
       Directory(context_).retire(std::move(link));
     }
   }

@@ -333,6 +333,7 @@ Parcel& Directory::read_head(ByteReader& in, Shares& shares, std::uint32_t furth
 // A window may have been freed since the release, and even used again. Then this looks at some other
 // promise's weight, which is always allowed.
 void Directory::on_release(Message& message) {
+  const Cascade cascade(context_, static_cast<std::uint32_t>(message.subject) + 1);
   boost::container::small_vector<Cell*, look_ahead_batch> cells;
   while (!message.in.rest().empty()) {
     const auto slot = message.in.get<std::uint32_t>();
@@ -420,6 +421,7 @@ void Directory::retire(LockedLink link) {
   const Release release{cell.locator, std::exchange(link->weight, 0)};
   const bool can_wait = cell.is_set() && cell.value_bytes.load(relaxed) <= tiny_value_bytes &&
                         (cell.value->handle_count == 0 || link->is_passing);
+  if (can_wait && cell.value->handle_count != 0) context_.outlet().owes_link = true;
   const bool was_child = link->is_child;
   LinkDetails* const details = link->details.load(relaxed);
   const std::uint64_t borrowed = details != nullptr ? std::exchange(details->borrowed, 0) : 0;

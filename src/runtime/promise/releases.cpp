@@ -7,14 +7,26 @@ constexpr std::chrono::milliseconds least_release_patience{20};
 constexpr std::chrono::milliseconds most_release_patience{250};
 constexpr std::chrono::milliseconds release_patience_each_peer{2};
 constexpr std::size_t releases_each_chain = (rma::max_steps - 1) / 2;
+// Trees are seldom deeper, and their releases can wait for a packet.
+constexpr std::uint32_t urgent_depth = 6;
 
 }  // namespace
+
+Cascade::Cascade(ThreadContext& context, std::uint32_t depth) : context_(context) {
+  context.outlet().cascade_depth = std::min(depth, urgent_depth);
+  context.outlet().owes_link = false;
+}
+
+Cascade::~Cascade() {
+  if (context_.outlet().owes_link) Releases(context_).post_all_owed();
+  context_.outlet().cascade_depth = 0;
+}
 
 // A slow network's packets cost the most, and the more peers there are, the longer until one can be shared.
 rma::Delivery Releases::delivery() const {
   const Domain& domain = context_.domain();
   Duration patience = least_release_patience;
-  if (links_.hurried.load(std::memory_order_relaxed)) {
+  if (links_.hurried.load(std::memory_order_relaxed) || context_.outlet().cascade_depth == urgent_depth) {
     patience = {};
   } else if (domain.uplink.slow.load(std::memory_order_relaxed)) {
     patience = std::clamp(release_patience_each_peer * domain.attempt.topology.domains(),
@@ -35,7 +47,7 @@ void Releases::post(std::span<const Release> releases) {
       chain.fetch_add(window[Field::weight], weight);
       slots[index] = home.slot;
     }
-    chain.deliver({tag_of(Topic::release)},
+    chain.deliver({tag_of(Topic::release, context_.outlet().cascade_depth)},
                   std::array{rma::Bytes(std::as_bytes(std::span(slots).first(count)))});
     context_.outlet().post(releases.front().home.domain, chain, delivery());
     releases = releases.subspan(count);

@@ -6,6 +6,22 @@
 
 namespace troth::runtime {
 
+// While it lives, its thread frees what an earlier release has let go of. Each link of a dead chain keeps the
+// next, so the waits that serve a single release would add up. They stop as the *depth* grows, which a
+// release takes to its home.
+class Cascade {
+ public:
+  static constexpr std::uint32_t depth_after_lingering = 2;
+
+  Cascade(ThreadContext& context, std::uint32_t depth);
+  ~Cascade();
+  Cascade(const Cascade&) = delete;
+  Cascade& operator=(const Cascade&) = delete;
+
+ private:
+  ThreadContext& context_;
+};
+
 // One thread's view of its domain's Links, which costs nothing to make.
 class Releases {
  public:
