@@ -53,8 +53,9 @@ class Footprint {
     double evaluating = 0;  // Seconds, for one entry.
   };
 
-  static Row measure_row(const Layout& layout, const Op& op, const Boxes& boxes, double tolerance,
-                         std::uint32_t row) {
+  // It has a time in it, and TROTH_CHECK does not compare tasks that return futures.
+  static troth::future<Row> measure_row(const Layout& layout, const Op& op, const Boxes& boxes,
+                                        double tolerance, std::uint32_t row) {
     const Tree& tree = layout.tree;
     double entries = 0;
     std::vector<Cluster> near{Cluster{}};
@@ -78,7 +79,7 @@ class Footprint {
     block.evaluate_all(line);  // The first time brings it into the cache.
     const double start = thread_seconds();
     block.evaluate_all(line);
-    return {entries, (thread_seconds() - start) / panel.size()};
+    return troth::ready(Row{entries, (thread_seconds() - start) / panel.size()});
   }
 
   static troth::future<Crew> choose(std::uint32_t unknowns, double tolerance, Workload workload,

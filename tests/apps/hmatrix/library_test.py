@@ -86,6 +86,13 @@ class Library(unittest.TestCase):
         done = self.run_program(BUILD / "bin/kriging", 5000)
         self.assertAlmostEqual(float(done.stdout), 0.4 * (1 - 0.5**2), delta=1e-4)
 
+    def test_the_check_for_varying_tasks_finds_none_in_the_library(self) -> None:
+        example = (BUILD / "bin/kriging", 1000)
+        plain = self.run_program(*example).stdout
+        for command in (example, (*CLUSTER[:5], "--", *example)):
+            done = self.run_program("env", "TROTH_CHECK=1", *command)
+            self.assertEqual((done.returncode, done.stdout), (0, plain), done.stderr)
+
 
 if __name__ == "__main__":
     unittest.main()
