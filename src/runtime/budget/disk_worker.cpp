@@ -172,7 +172,7 @@ bool DiskWorker::serve_recall(ThreadContext& context) {
   // What it reads back cannot be evicted until the peer has it.
   if (bytes > 1 && budget_.firm() + bytes > limit - limit / 16) {
     const Evictor::Outcome outcome = evictor_.evict(context, limit);
-    if (outcome == Evictor::Outcome::evicted) return true;
+    if (outcome == Evictor::Outcome::evicted || serve_warm_recalls(context)) return true;
     const Instant now = domain_.clock.now();
     recalls_stuck_since_ = std::min(recalls_stuck_since_, now);
     if (outcome == Evictor::Outcome::must_wait && now - recalls_stuck_since_ < longest_wait_for_readers)
@@ -183,9 +183,23 @@ bool DiskWorker::serve_recall(ThreadContext& context) {
   }
   recalls_stuck_since_ = Instant::max();
   CopyCache(context).make_room(bytes);
-  if (!Evictor::open(context, *recall.home)) return false;
-  answer_recall(context, recall);
-  recalls_.erase(recalls_.begin());
+  return serve(context, recalls_.begin());
+}
+
+// These need no room, and their readers keep their values from being evicted until they are served.
+bool DiskWorker::serve_warm_recalls(ThreadContext& context) {
+  const std::size_t before = recalls_.size();
+  for (auto next = recalls_.begin(); next != recalls_.end();) {
+    const auto recall = next++;
+    if (cold_bytes_of(store_, std::array{recall->second.home->value}) <= 1 && !serve(context, recall)) break;
+  }
+  return recalls_.size() != before;
+}
+
+bool DiskWorker::serve(ThreadContext& context, Recalls::iterator recall) {
+  if (!Evictor::open(context, *recall->second.home)) return false;
+  answer_recall(context, recall->second);
+  recalls_.erase(recall);
   store_.recall_count.fetch_sub(1);
   return true;
 }

@@ -47,6 +47,8 @@ class DiskWorker {
   [[nodiscard]] Instant next_deadline() const { return deadline_; }
 
  private:
+  using Recalls = std::multimap<std::int64_t, Recall>;  // by priority
+
   struct Order {
     std::size_t bytes = 0;
     std::uint32_t least_age = 0;
@@ -58,6 +60,8 @@ class DiskWorker {
   void work();
   // Each of these returns true if it has got somewhere.
   bool serve_recall(ThreadContext& context);
+  bool serve_warm_recalls(ThreadContext& context);
+  bool serve(ThreadContext& context, Recalls::iterator recall);
   bool evict(ThreadContext& context);
   bool read_back(ThreadContext& context);
 
@@ -77,7 +81,7 @@ class DiskWorker {
   Instant rests_until_;
   Instant idles_until_;  // unless somebody asks
   Duration idle_time_{};
-  std::multimap<std::int64_t, Recall> recalls_;  // by priority
+  Recalls recalls_;
   Instant recalls_stuck_since_ = Instant::max();
   bool reads_back_;
   std::uint32_t next_slot_ = 0;  // to read back

@@ -211,6 +211,10 @@ void Reservation::spend_on_inputs(Task& task) {
   const std::size_t bytes = std::min(absent_input_bytes(domain_, task), unspent_bytes_);
   unspent_bytes_ -= bytes;
   spent_bytes_ += bytes;
+  // The rest may have been for an input that another reader has read back since.
+  const std::size_t surplus = unspent_bytes_ - std::min(unspent_bytes_, expected_bytes(task));
+  unspent_bytes_ -= surplus;
+  if (surplus != 0) domain_.budget.give_back(surplus);
 }
 
 bool Reservation::read_back(Task& task) {
@@ -239,6 +243,18 @@ bool Reservation::read_back(Task& task) {
       std::min(unspent_bytes_, bytes - std::min(bytes, cold_bytes_of(domain_.store, task)));
   unspent_bytes_ -= landed;
   if (landed != 0) budget.give_back(landed);
+  // Other readers may be held for room for the same bytes, which might not fit twice. Beside so long a read,
+  // a look at all costs little.
+  if (bytes >= budget.limit() / 16 && budget.held_tasks() != 0) {
+    budget.force([&](Task& held, Use) {
+      if (held.pins_on_wake && !held.blocked.load(relaxed)) {
+        const std::size_t need =
+            std::max<std::size_t>(absent_input_bytes(domain_, held) + expected_bytes(held), 1);
+        held.reserved_bytes = static_cast<std::uint32_t>(std::min<std::size_t>(held.reserved_bytes, need));
+      }
+      return false;
+    });
+  }
   return complete;
 }
 
