@@ -190,7 +190,8 @@ Parcel& read_shape(ThreadContext& context, ByteReader& in) {
     slice = {.size = in.get<std::uint32_t>()};
     total_bytes += slice.size;
   }
-  if (total_bytes > detail::max_value_bytes) throw Malformed("a value is over the size limit");
+  // The runtime adds to what the program may give it, as in a table's entry or a task that has begun.
+  if (total_bytes > UINT32_MAX) throw Malformed("a value is over the size limit");
   parcel.total_bytes =
       total_bytes_of({shape.handles, shape.buffers, shape.body_bytes, total_bytes - shape.body_bytes});
   if (shape.body_bytes <= inline_body_bytes) std::ranges::copy(in.take(shape.body_bytes), parcel.body);

@@ -10,6 +10,8 @@ namespace {
 
 // Where a value may be relayed, it comes in pieces of this size.
 constexpr std::uint64_t relayed_piece_bytes = std::uint64_t{256} << 10;
+// Its source walks all the value's buffers for each piece, so a piece has at least this much for each.
+constexpr std::uint64_t piece_bytes_each_buffer = 32;
 constexpr std::size_t most_in_flight = 16;
 constexpr std::chrono::seconds longest_courtesy{1};
 
@@ -128,7 +130,8 @@ void Pulls::begin(Dataflow& flow, std::unique_lock<SpinLock>& hold, Pull fresh) 
   const std::uint32_t id = ++last_id_;
   Pull& pull = pulls_[id] = std::move(fresh);
   pull.size = size;
-  pull.piece_bytes = may_be_relayed ? relayed_piece_bytes : size;
+  pull.piece_bytes =
+      may_be_relayed ? std::max(relayed_piece_bytes, piece_bytes_each_buffer * parcel.buffer_count) : size;
   bind_shared(flow, id, pull);
   CopyCache(flow).make_room(unbound_bytes(parcel));
   NamedBuffers missing;

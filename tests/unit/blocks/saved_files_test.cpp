@@ -3,6 +3,7 @@
 #include <set>
 
 #include "../core/silence.hpp"
+#include "runtime/promise/image.hpp"
 #include "runtime/store/block_store.hpp"
 
 namespace troth::runtime {
@@ -45,6 +46,21 @@ TEST(SavedFiles, NoUserIsGivenOneWhoseLinkThenFails) {
   EXPECT_EQ(disk->names, std::set{Stubs(context).file_name(file->number)});
   Stubs(context).stop_using(*file);
   EXPECT_TRUE(disk->names.empty());
+}
+
+// A table's entry, and a task that has begun, hold the program's bytes and some of the runtime's.
+TEST(SavedFiles, ARecordMayHoldMoreThanTheLargestValue) {
+  constexpr std::size_t budget_bytes = 16 << 20;
+  const Attempt attempt{Topology({{}})};
+  const SteadyClock clock;
+  Silence silence;
+  const memory::Mapping mapping(Domain::mapping_bytes(budget_bytes, {}), false);
+  ThreadContext context(Domain::create(mapping.bytes(), attempt, 0, budget_bytes, clock, silence));
+  Parcel& entry = *context.new_bare_parcel({.body_bytes = detail::max_value_bytes + 45});
+  ByteWriter out;
+  write_shape(out, entry);
+  ByteReader in(out.bytes());
+  EXPECT_EQ(read_shape(context, in).total_bytes, entry.total_bytes);
 }
 
 }  // namespace
