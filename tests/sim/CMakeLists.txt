@@ -1,7 +1,7 @@
 troth_test(sim_test UNSANITIZED SHARDS 10 LIBRARIES troth_sim
   SOURCES balance_test.cpp chain_test.cpp eviction_test.cpp groups_test.cpp helper_test.cpp in_place_test.cpp checkpoint_test.cpp loss_test.cpp memory_test.cpp network_test.cpp one_sided_test.cpp promise_test.cpp
     quiet_test.cpp rally_test.cpp replay_test.cpp resident_test.cpp room_test.cpp salvage_test.cpp simulator_test.cpp trips_test.cpp)
-target_sources(sim_test PRIVATE dropping_test.cpp lingering_test.cpp long_task_test.cpp loop_test.cpp mail_test.cpp memo_test.cpp)
+target_sources(sim_test PRIVATE dropping_test.cpp growth_test.cpp lingering_test.cpp long_task_test.cpp loop_test.cpp mail_test.cpp memo_test.cpp)
 # One case takes as long as a whole shard, so it runs by itself.
 set(largest Simulator.ReachesTwoThousandNodesOfSixtyFourWorkers)
 foreach(shard RANGE 1 10)
