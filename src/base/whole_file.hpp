@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
@@ -36,6 +37,17 @@ inline void write_all(int descriptor, std::string_view bytes, const std::filesys
 // It neither waits nor takes an error from the sync that follows.
 inline void start_writeback(int descriptor) { ::sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE); }
 
+// Every sync of a process goes through its observer, if it has one.
+class SyncObserver {
+ public:
+  // Returns what `sync` does, and keeps its errno.
+  virtual int watch_sync(int descriptor, int (*sync)(int)) = 0;
+
+ protected:
+  ~SyncObserver() = default;
+};
+inline std::atomic<SyncObserver*> sync_observer = nullptr;
+
 // An open file, closed on destruction and not inherited by programs that this one starts.
 class OpenFile {
  public:
@@ -62,7 +74,11 @@ class OpenFile {
   }
 
   void write_all(std::string_view bytes) const { troth::write_all(descriptor_, bytes, path_); }
-  void sync() const { check(::fsync(descriptor_) == 0, "sync"); }
+  void sync() const {
+    SyncObserver* const observer = sync_observer;
+    check((observer == nullptr ? ::fsync(descriptor_) : observer->watch_sync(descriptor_, ::fsync)) == 0,
+          "sync");
+  }
 
  private:
   void check(bool succeeded, const char* action) const {

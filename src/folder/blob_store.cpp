@@ -81,8 +81,8 @@ bool download(Connection& source, const Blob& blob, const Sink& sink, bool expec
   return true;
 }
 
-BlobStore::BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk, CacheBudget budget)
-    : cache_(dir / "cache"), kept_(dir / kept_folder), caller_(std::move(tls)), disk_(disk), budget_(budget) {
+BlobStore::BlobStore(const fs::path& dir, Tls tls, CacheBudget budget)
+    : cache_(dir / "cache"), kept_(dir / kept_folder), caller_(std::move(tls)), budget_(budget) {
   make_private_folder(cache_);
   make_private_folder(kept_);
   for (const fs::path& node : read_folder(kept_)) {
@@ -518,7 +518,7 @@ fs::path BlobStore::keep(const std::string& job, const Blob& blob, unsigned node
       }
     }
   } else if (!is_synced(path)) {
-    sync_kept(path, blob);
+    sync_kept(path);
   }
   lock.lock();
   stamps_[path] = std::max(stamps_[path], stamp);
@@ -540,7 +540,6 @@ void BlobStore::place_copy(const fs::path& cached, const Blob& blob, bool may_li
     copy->close();
   }
   Draft& draft = copy ? *copy : link;
-  const std::shared_ptr<void> pending = disk_.expect_sync(blob.bytes);
   const OpenFile file(draft.path(), O_RDONLY);
   try {
     file.sync();
@@ -565,8 +564,7 @@ void BlobStore::place_copy(const fs::path& cached, const Blob& blob, bool may_li
 }
 
 // For a file that an earlier keeper left.
-void BlobStore::sync_kept(const fs::path& path, const Blob& blob) {
-  const std::shared_ptr<void> pending = disk_.expect_sync(blob.bytes);
+void BlobStore::sync_kept(const fs::path& path) {
   const OpenFile file(path, O_RDONLY);
   try {
     file.sync();

@@ -22,7 +22,7 @@
 
 #include "base/clock.hpp"
 #include "control/caller.hpp"
-#include "folder/disk_watch.hpp"
+#include "control/loop.hpp"
 
 namespace troth::keeper {
 
@@ -63,7 +63,7 @@ struct CacheBudget {
 
 class BlobStore {
  public:
-  BlobStore(const fs::path& dir, Tls tls, DiskWatch& disk, CacheBudget budget = {});
+  BlobStore(const fs::path& dir, Tls tls, CacheBudget budget = {});
 
   // A sound copy that can be read now.
   [[nodiscard]] std::optional<fs::path> find(const Blob& blob);
@@ -161,7 +161,7 @@ class BlobStore {
   [[nodiscard]] std::vector<fs::path> copies_of(const Blob& blob);
   [[nodiscard]] Search search(const Blob& blob);
   void place_copy(const fs::path& cached, const Blob& blob, bool may_link, const fs::path& target);
-  void sync_kept(const fs::path& path, const Blob& blob);
+  void sync_kept(const fs::path& path);
   void scrub_kept(const fs::path& path);
   void note_wanted(const Blob& blob);
   bool condemn(const fs::path& path);  // returns whether it is gone
@@ -183,7 +183,6 @@ class BlobStore {
   const fs::path cache_;
   const fs::path kept_;
   const Caller caller_;
-  DiskWatch& disk_;
   const CacheBudget budget_;
   std::atomic<std::uint64_t> damage_ = 0;
   std::atomic<bool> keeps_files_ = false;

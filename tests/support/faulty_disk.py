@@ -30,21 +30,16 @@ def enter_own_mounts() -> None:
     os.execvp("unshare", ["unshare", "--mount", sys.executable, "-B", *sys.argv])
 
 
-class FaultyDisk:
-    def __init__(self, platter: Path, folder: Path, mib: int = 1024) -> None:
-        self.folder = folder
-        descriptor, self.image = tempfile.mkstemp(prefix="troth-disk-")
-        os.close(descriptor)
+class Platter:
+    """Serves the file `image`, from memory, for a loop device."""
+
+    def __init__(self, program: Path, image: Path, mib: int) -> None:
+        self.image = image
+        image.touch()
         self.server = subprocess.Popen(
-            [platter, self.image, str(mib * MIB)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+            [program, image, str(mib * MIB)], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         self.set()
-        folder.mkdir(parents=True, exist_ok=True)
-        layout = ["-m0", "-b4096", "-E", "nodiscard,assume_storage_prezeroed=1"]
-        subprocess.run(["mkfs.ext4", "-qF", *layout, self.image], check=True)
-        subprocess.run(["mount", "-o", "loop,discard,errors=remount-ro", self.image, folder], check=True)
-        (folder / "lost+found").rmdir()
-        folder.chmod(0o700)
 
     def set(
         self,
@@ -60,6 +55,20 @@ class FaultyDisk:
         faults = (mib_a_second * MIB, flush_seconds, int(hangs), least_failing_write, int(fails_reads))
         print(*faults, file=self.server.stdin, flush=True)
         assert self.server.stdout.readline(), "the disk has gone"
+
+
+class FaultyDisk(Platter):
+    def __init__(self, platter: Path, folder: Path, mib: int = 1024) -> None:
+        self.folder = folder
+        descriptor, image = tempfile.mkstemp(prefix="troth-disk-")
+        os.close(descriptor)
+        super().__init__(platter, Path(image), mib)
+        folder.mkdir(parents=True, exist_ok=True)
+        layout = ["-m0", "-b4096", "-E", "nodiscard,assume_storage_prezeroed=1"]
+        subprocess.run(["mkfs.ext4", "-qF", *layout, self.image], check=True)
+        subprocess.run(["mount", "-o", "loop,discard,errors=remount-ro", self.image, folder], check=True)
+        (folder / "lost+found").rmdir()
+        folder.chmod(0o700)
 
     def drop_cache(self, inner: str = ".") -> None:
         """The page cache lets go of what the files in that folder hold, as it does in time. What is unwritten stays."""

@@ -11,4 +11,4 @@ add_executable(chaos launcher.cpp)
 set_target_properties(chaos PROPERTIES OUTPUT_NAME troth-chaos)
 target_compile_definitions(chaos PRIVATE CHAOS_PYTHON="${Python3_EXECUTABLE}"
   CHAOS_MAIN="${CMAKE_CURRENT_SOURCE_DIR}/main.py" CHAOS_BUILD="${PROJECT_BINARY_DIR}")
-add_dependencies(chaos chaos_job chaos_shim troth-cli troth-hlu troth-hlu-check)
+add_dependencies(chaos chaos_job chaos_shim platter troth-cli troth-hlu troth-hlu-check)

@@ -27,6 +27,7 @@ class Shape:
     transport: str = "shm"
     memory: str = "2G"
     disk_gib: int = 2
+    disks_can_hang: bool = False
     grace: int = 30
     has_site_etcd: bool = False
 
@@ -52,7 +53,7 @@ class Cluster:
         record.add("cluster", isolated=site.isolated, **asdict(shape))
         if site.isolated:
             site.make_bridge()
-        self.machines = [Machine(site, index, shape.disk_gib) for index in range(shape.machines)]
+        self.machines = [Machine(site, index, shape.disk_gib, shape.disks_can_hang) for index in range(shape.machines)]
         self.site_etcd = OutsideEtcd(site) if shape.has_site_etcd else None
         self.has_gone_back = False  # its catalog, to a backup
         self.latest: Json = {}  # the last status that came from a coordinator
@@ -97,7 +98,7 @@ class Cluster:
             machine.start(self._options(machine) + others)
 
     def add_machine(self) -> Machine:
-        machine = Machine(self.site, len(self.machines), self.shape.disk_gib)
+        machine = Machine(self.site, len(self.machines), self.shape.disk_gib, self.shape.disks_can_hang)
         self.machines.append(machine)
         self.restart(machine)
         return machine

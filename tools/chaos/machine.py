@@ -13,9 +13,13 @@ import shutil
 import signal
 import struct
 import subprocess
+import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[2] / "tests/support"))
+from faulty_disk import Platter  # noqa: E402
 
 PORT = 7000
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -71,7 +75,7 @@ class Site:
 
 
 class Machine:
-    def __init__(self, site: Site, index: int, disk_gib: int) -> None:
+    def __init__(self, site: Site, index: int, disk_gib: int, disk_can_hang: bool) -> None:
         self.site = site
         self.name = f"m{index}"
         self.address = site.address(index + 1)
@@ -81,7 +85,8 @@ class Machine:
         self.clock_skew = 0
         self.keeper: subprocess.Popen[bytes] | None = None
         self.enter: list[str] = []  # the words that run a command on this machine's network
-        self.disk_hangs = self.disk_is_read_only = False
+        self.disk_is_read_only = False
+        self._platter: Platter | None = None
         self._image = site.scratch / f"{self.name}.image"
         self._old_disk = site.scratch / f"{self.name}.old"
         self._was_restored = False
@@ -89,7 +94,10 @@ class Machine:
         self.disk.mkdir()
         if site.isolated:
             self._make_network_card()
-            shell("truncate", "-s", f"{disk_gib}G", self._image)
+            if disk_can_hang:
+                self._platter = Platter(site.build / "tests/platter", self._image, disk_gib << 10)
+            else:
+                shell("truncate", "-s", f"{disk_gib}G", self._image)
             shell("mkfs.ext4", "-q", "-m0", "-N8192", "-Jsize=8", self._image)
             self._mount()
 
@@ -214,13 +222,13 @@ class Machine:
         return self.disk
 
     def hang_disk(self) -> None:
-        shell("fsfreeze", "--freeze", self._own_disk())
-        self.disk_hangs = True
+        """Below the page cache, so only what must reach the disk waits."""
+        assert self._platter, "the scenario's shape needs disks_can_hang"
+        self._platter.set(hangs=True)
 
     def resume_disk(self) -> None:
-        if self.disk_hangs:
-            shell("fsfreeze", "--unfreeze", self._own_disk())
-            self.disk_hangs = False
+        if self._platter:
+            self._platter.set()
 
     def abort_disk(self) -> None:
         """Makes it read-only until the power is next cut, as ext4 does after an error."""

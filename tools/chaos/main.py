@@ -25,7 +25,7 @@ def can_isolate() -> bool:
     tools = all(shutil.which(tool) for tool in ("unshare", "nsenter", "ip", "tc", "nft", "mkfs.ext4"))
     return (
         tools
-        and os.access("/dev/loop-control", os.W_OK)
+        and all(os.access(device, os.W_OK) for device in ("/dev/loop-control", "/dev/fuse"))
         and subprocess.run([*NAMESPACES, "true"], stderr=subprocess.DEVNULL).returncode == 0
     )
 
@@ -176,7 +176,7 @@ def main() -> int:
         return 1 if verdict.violations else 0
     isolated = not options.plain and can_isolate()
     if not isolated:
-        print("No network faults, full disks or lost writes: they need root, nft, ip and loop devices.")
+        print("No network faults, full disks or lost writes: they need root, nft, ip, FUSE and loop devices.")
     out = options.out or Path(tempfile.mkdtemp(prefix="troth-chaos-"))
     campaign = Campaign(options.build.resolve(), out.resolve(), isolated, options.keep)
     code = campaign.run(runs, options.parallel)

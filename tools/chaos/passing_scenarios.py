@@ -43,7 +43,7 @@ def half_break(stage: Stage, fault: Fault) -> None:
             stage.finish(name, "G8.advances")
 
 
-@scenario(3, 4, 5, needs_root=True)
+@scenario(3, 4, 5, needs_root=True, disks_can_hang=True)
 def play_hung_disk(stage: Stage) -> None:
     """One machine's disk takes no write, and gives no error."""
     half_break(stage, stage.faults.hang_disk)

@@ -125,11 +125,12 @@ struct Report {
   bool keeps_files = false;
   Names stakes;           // the jobs whose checkpoints it may have
   std::string fault;      // "" or why the machine can do no work, although its keeper answers
+  std::string slowness;   // "" or why it would hold others up; see DiskWatch
   bool stalling = false;  // see StallWatch
   std::map<std::string, Share> shares;
   double notice_seconds = 0;  // if it has been told to stop, how long it then had
 };
-TROTH_JSON(Report, member, stakes, parent, serial, damage, keeps_files, fault, stalling, shares,
+TROTH_JSON(Report, member, stakes, parent, serial, damage, keeps_files, fault, slowness, stalling, shares,
            notice_seconds)
 
 }  // namespace troth::keeper

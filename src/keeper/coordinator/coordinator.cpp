@@ -189,6 +189,7 @@ Coordinator::~Coordinator() { leadership_.tree.resign(); }
 
 void Coordinator::tick() {
   roster_.tick();
+  slow_machines_.tick();
   name_deputies();
   holder_spreader_.tick();
   leadership_.commit_gap = Duration(1s) * active_.size() / most_commits_a_second;
@@ -814,7 +815,7 @@ Json Coordinator::status(const Json& request) const {
                         {"nodes", member.nodes},
                         {"workers", member.workers},
                         {"jobs", jobs},
-                        {"fault", entry.fault()},
+                        {"fault", entry.fault().empty() ? entry.report.slowness : entry.fault()},
                         {"retiring", roster_.is_retiring(name)},
                         {"draining", departures_.describe(name)},
                         {"sitting_out", entry.bench.holds(now())}});

@@ -3,6 +3,7 @@
 
 #include "keeper/coordinator/machines/departures.hpp"
 #include "keeper/coordinator/machines/holder_spreader.hpp"
+#include "keeper/coordinator/machines/slow_machines.hpp"
 #include "keeper/coordinator/mail/mail_desk.hpp"
 #include "keeper/coordinator/permits.hpp"
 #include "keeper/coordinator/stored_job.hpp"
@@ -114,6 +115,7 @@ class Coordinator {
   Leadership leadership_;
   HolderSpreader holder_spreader_{leadership_};
   Jobs jobs_;
+  SlowMachines slow_machines_{roster_, jobs_};
   const Timeline timeline_;
   Deletions deleted_;
   Inventory inventory_;

@@ -35,7 +35,7 @@ struct Machine {
   ClusterIdentity identity;
   JoinProbe join_probe;
   DiskWatch disk;
-  BlobStore blobs{self.dir, tls, disk};
+  BlobStore blobs{self.dir, tls};
   Intake intake;
   SpentInputs spent_inputs;
   TimelineFence fence;
@@ -60,9 +60,9 @@ struct Machine {
   // The receipts that the latest `troth forget` has shown.
   std::atomic<std::shared_ptr<const Json>> receipts{std::make_shared<const Json>(Json::object())};
 
-  // Refuses a request that would write, while the disk has a fault.
+  // Refuses a request that would write, while the disk has a fault or has been left out.
   void require_disk() const {
-    if (const std::string fault = disk.fault(); !fault.empty()) throw Refusal(fault);
+    if (const std::string fault = disk.obstacle(); !fault.empty()) throw Refusal(fault);
   }
   [[nodiscard]] bool joins_others() const {
     return config.join.size() > 1 || (config.join.size() == 1 && first_join != FirstJoin::itself);

@@ -471,7 +471,7 @@ Names Election::witness_addresses() {
 }
 
 bool Election::may_stand(bool leader_is_silent) {
-  if (now() < abstain_until_ || !machine_.disk.fault().empty()) return false;
+  if (now() < abstain_until_ || !machine_.disk.obstacle().empty()) return false;
   if (machine_.locked_out) {
     abstain(locked_out_problem);
     return false;

@@ -68,7 +68,7 @@ bool Tree::keeps_place_from(const Json& request) const {
 
 Json Tree::admit(const LinkPointer& child, const Json& request) {
   Json answer{{"boot", machine_.self.boot}};
-  if (!root_ && (machine_.abstaining || !machine_.disk.fault().empty() || machine_.stalls.is_stalling()))
+  if (!root_ && (machine_.abstaining || !machine_.disk.obstacle().empty() || machine_.stalls.is_stalling()))
     answer["abstains"] = true;
   if (keeps_place_from(request)) {
     answer["reserved"] = true;

@@ -16,7 +16,7 @@ void Requests::serve(Descriptor socket) {
     const auto connection =
         std::make_shared<Connection>(machine_.tls, std::move(socket), Connection::Admit::scraper_too);
     connection->set_timeout(bulk_timeout);
-    connection->set_stuck_predicate([this] { return !machine_.disk.fault().empty(); });
+    connection->set_stuck_predicate([this] { return !machine_.disk.obstacle().empty(); });
     if (connection->is_http()) return clients_.serve_dashboard(*connection);
     if (!connection->is_from_member())
       return connection->send({{"refused", "the scraper's certificate only lets it look"}});

@@ -3,6 +3,7 @@
 
 #include "keeper/requests/attempt_requests.hpp"
 #include "keeper/requests/client_requests.hpp"
+#include "keeper/requests/disk_requests.hpp"
 #include "keeper/requests/file_requests.hpp"
 #include "keeper/requests/membership_requests.hpp"
 
@@ -18,6 +19,7 @@ class Requests {
         files_(table_, machine, tree, catalog),
         clients_(table_, machine, tree, why_query, metrics, catalog, coordinator) {
     add_attempt_requests(table_, machine, tree, supervisor);
+    add_disk_requests(table_, machine, tree);
   }
 
   void accept_from(const Descriptor& listener);

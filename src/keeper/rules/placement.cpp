@@ -123,7 +123,8 @@ std::set<std::string> Placement::largest(const Fleet& fleet) const {
 }
 
 bool Placement::may_return(const Standing& machine) const {
-  return machine.down_since >= submitted_at_ - long_gone && !refused_.contains(machine.name);
+  return (machine.slow || machine.down_since >= submitted_at_ - long_gone) &&
+         !refused_.contains(machine.name);
 }
 
 Names Placement::candidates(const Fleet& fleet) const {
@@ -165,6 +166,8 @@ Names Placement::acceptable(const Fleet& fleet) const {
       without(pool, [&](const std::string& name) { return is_benched(name) && unfit_.contains(name); });
   Names rested = without(pool, is_benched);
   Names usable = !rested.empty() || needed > 1 ? rested : !fit.empty() ? fit : pool;
+  const Names quick = without(usable, [&](const std::string& name) { return standing_of(name, fleet).slow; });
+  if (quick.size() >= std::max<std::size_t>(needed, 1)) usable = quick;
   Names others = without(usable, [this](const std::string& name) { return shuns(name); });
   return others.size() >= std::max<std::size_t>(needed, 1) ? others : usable;
 }
@@ -175,7 +178,7 @@ std::string Placement::spare_for(const std::string& machine, const Fleet& fleet)
   const std::string& label = standing_of(machine, fleet).failure_domain;
   const auto cost = [&](const Standing& other) {
     const bool had = previous_.size() == 2 && previous_.back() == other.name;
-    return std::tuple(other.benched, refused_.contains(other.name), unfit_.contains(other.name),
+    return std::tuple(other.slow, other.benched, refused_.contains(other.name), unfit_.contains(other.name),
                       other.failure_domain == label, !had);
   };
   const Standing* best = nullptr;
@@ -196,7 +199,8 @@ Names Placement::spares_apart(const Names& machines, const Fleet& fleet) const {
   const Names apart =
       without(spare_order(machines.front(), locations_of(fleet)), [&](const std::string& name) {
         const Standing& other = standing_of(name, fleet);
-        return is_near(name) || !other.up || other.retiring || other.benched || unfit_.contains(name);
+        return is_near(name) || !other.up || other.retiring || other.benched || other.slow ||
+               unfit_.contains(name);
       });
   // Each takes the copies of two machines, if there are enough.
   return choose_machines(previous_, apart, (machines.size() + 1) / 2);
@@ -258,6 +262,19 @@ bool Placement::note_small_machines(const Names& machines, const Fleet& fleet) {
     return may_return(other) && is_far_larger(other.memory_bytes, least) && !has(machines, other.name);
   };
   return most_ > 0 && std::ranges::any_of(fleet, is_better) && !std::exchange(wants_largest_, true);
+}
+
+bool Placement::needs_slow(const Fleet& fleet, std::size_t quick) const {
+  if (std::max(least_, least_machines_) <= quick && refused_.empty() && !wants_largest_) return false;
+  const auto has_enough_if = [&](bool are_up) {
+    Fleet supposed = fleet;
+    for (Standing& machine : supposed) {
+      machine.benched = false;  // that passes
+      if (machine.slow) machine.up = are_up;
+    }
+    return has_enough(supposed);
+  };
+  return !has_enough_if(false) && has_enough_if(true);
 }
 
 bool Placement::needs_retiring(const Fleet& fleet) const {

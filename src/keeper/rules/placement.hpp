@@ -21,6 +21,7 @@ struct Standing {
   std::uint64_t memory_bytes = 0;
   std::string failure_domain;
   bool relays = false;  // it coordinates a large cluster, or passes on the news of one
+  bool slow = false;    // its disk is, so only a job that needs it gets it
 };
 // Every machine of the cluster, in NaturalOrder.
 using Fleet = std::vector<Standing>;
@@ -102,6 +103,8 @@ class Placement {
   [[nodiscard]] bool has_enough(const Fleet& fleet) const {
     return acceptable(fleet).size() >= machines_needed(fleet);
   }
+  // It can run with the slow machines, if those are up, and cannot on the `quick` others that stay.
+  [[nodiscard]] bool needs_slow(const Fleet& fleet, std::size_t quick) const;
   // It cannot run on the machines that are up, unless it has some that are retiring.
   [[nodiscard]] bool needs_retiring(const Fleet& fleet) const;
 

@@ -34,6 +34,7 @@ void Supervisor::on_board(const Names& changed_keys) {
   }
   machine_.acquaintances.follow(std::bind_front(&Tree::find, &tree_), changed_keys);
   if (tree_.allowance() == Duration()) store_acquaintances();  // a long list waits for the tick
+  machine_.disk.note_left_out(tree_.presence_of(machine_.self.name).state == "down");
   machine_.blobs.note_term(machine_.fence.rank(tree_.version().term));
   std::set<std::string> ids = std::exchange(has_board_, true) ? std::set<std::string>() : stakes_;
   std::set<std::string> ended;
@@ -187,6 +188,7 @@ void Supervisor::send_report() {
   report_.damage = machine_.blobs.damage();
   report_.keeps_files = machine_.blobs.keeps_files();
   report_.fault = machine_.disk.fault();
+  report_.slowness = machine_.disk.slowness();
   report_.stalling = machine_.stalls.is_stalling();
   report_.stakes.assign(stakes_.begin(), stakes_.end());
   report_.shares.clear();
@@ -221,7 +223,8 @@ void Supervisor::tick() {
   const bool doubted = tree_.rooted() && (seen.boot != machine_.self.boot || seen.state != "up");
   const bool outdated =
       report_.damage != machine_.blobs.damage() || report_.keeps_files != machine_.blobs.keeps_files() ||
-      report_.fault != machine_.disk.fault() || report_.stalling != machine_.stalls.is_stalling();
+      report_.fault != machine_.disk.fault() || report_.slowness != machine_.disk.slowness() ||
+      report_.stalling != machine_.stalls.is_stalling();
   if (doubted || outdated) reporter_.request();
   if (++ticks_ % scrub_ticks == 0 && !scrubbing_) scrub();
   store_acquaintances();

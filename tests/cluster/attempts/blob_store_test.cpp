@@ -30,8 +30,7 @@ class Blobs : public InScratchFolder {
 
   fs::path keep(const Blob& blob) { return store.keep("job", blob, 0, {1, 1}, {}); }
 
-  DiskWatch disk;
-  BlobStore store{dir, tls, disk, {.bytes = 0, .grace = {}}};
+  BlobStore store{dir, tls, {.bytes = 0, .grace = {}}};
 };
 
 TEST_F(Blobs, AKeptFileThatCannotBeReadStaysAndIsNotCalledLost) {

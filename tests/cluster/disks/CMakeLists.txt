@@ -9,3 +9,12 @@ foreach(suite IN ITEMS Room LostPart LoneMachine GroupNote)
   troth_cluster_test(last_copies_${suite} -m unittest -v test_last_copies.${suite}Test)
 endforeach()
 troth_cluster_test(last_copies_LoneCoordinator test_lone_coordinator.py)
+
+add_executable(churner churner.cpp)
+target_link_libraries(churner PRIVATE troth::troth)
+set_target_properties(churner PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+troth_test(disk_gauge_test UNSANITIZED SOURCES disk_gauge_test.cpp LIBRARIES troth_folder)
+foreach(suite IN ITEMS Hung Slow SlowFlush Failing Needed AllSlow)
+  troth_cluster_test(slow_disks_${suite} test_slow_disks.py ${suite}Test)
+endforeach()

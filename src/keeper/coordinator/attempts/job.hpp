@@ -119,6 +119,10 @@ class Job {
   [[nodiscard]] bool repairing() const;
   // Enters all that it needs of machines; in job_needs.cpp.
   void list_needs(Account& account);
+  // Those of the `slow` machines without which it would wait, or lose work or a file. See
+  // Placement::needs_slow().
+  [[nodiscard]] std::set<std::string> needed_of_slow(const std::set<std::string>& slow, const Fleet& fleet,
+                                                     std::size_t quick) const;
   [[nodiscard]] bool keeps(const std::string& hash) const;
   // That of an ended job lacks its figures and history, which summary() has.
   [[nodiscard]] const JobRecord& record() const { return saved_; }

@@ -42,6 +42,25 @@ std::vector<FileRow> Job::file_rows() const {
   return rows;
 }
 
+std::set<std::string> Job::needed_of_slow(const std::set<std::string>& slow, const Fleet& fleet,
+                                          std::size_t quick) const {
+  const bool is_to_run = !has_ended(record_.state) && (current_ || !record_.held);
+  if (is_to_run && (root_at_ || placement_.needs_slow(fleet, quick))) return slow;
+  std::set<std::string> needed;
+  const auto add = [&](const Names& machines) {
+    std::ranges::copy_if(machines, std::inserter(needed, needed.end()),
+                         [&](const std::string& name) { return slow.contains(name); });
+  };
+  if (current_ && !record_.submission.checkpoints) add(own_machines());
+  const auto serves = [&](const std::string& name) {
+    return !slow.contains(name) && leadership_.roster.is_up(name);
+  };
+  for (const FileRow& row : file_rows()) {
+    if (std::ranges::none_of(row.holders, serves)) add(row.holders);
+  }
+  return needed;
+}
+
 void Job::list_needs(Account& account) {
   using enum Need::Kind;
   const std::string& id = record_.submission.id;

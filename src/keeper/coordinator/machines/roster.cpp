@@ -72,6 +72,7 @@ Roster::Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& 
     if (last.state == "down") {
       entry.state = "down";
       entry.down_since = now();
+      entry.is_left_out = true;  // if its report says that it is slow
     } else {
       suspects_[name] = now();
     }
@@ -116,6 +117,8 @@ void Roster::on_report(const Report& report) {
   entry.stalls_alone =
       report.stalling &&
       2 * static_cast<std::size_t>(std::ranges::count_if(entries_, is_sound)) > entries_.size();
+  entry.is_left_out = entry.is_left_out && !report.slowness.empty();
+  report.slowness.empty() ? (void)slow_.erase(name) : (void)slow_.insert(name);
   // With no other machine, there is nothing to gain by giving this one up.
   if (!entry.fault().empty() && entries_.size() > 1) {
     if (entry.state != "down") {
@@ -389,6 +392,25 @@ void Roster::sit_out(const std::string& name, Duration least) {
   if (entries_.contains(name)) entries_[name].bench.strike(now(), least);
 }
 
+bool Roster::is_slow(const Entry& entry) const {
+  return !entry.report.slowness.empty() && entry.report.fault.empty() && !entry.takes_no_calls &&
+         !entry.stalls_alone && tree_.reaches(entry.report.member.name);
+}
+
+std::set<std::string> Roster::slow() const {
+  std::set<std::string> names = slow_;
+  std::erase_if(names,
+                [this](const std::string& name) { return find(name) == nullptr || !is_slow(*find(name)); });
+  return names;
+}
+
+void Roster::leave_out(const std::string& name, bool is_left_out) {
+  Entry& entry = entries_.at(name);
+  if (std::exchange(entry.is_left_out, is_left_out) == is_left_out) return;
+  if (!is_left_out) log_line(name + " is needed, although " + entry.report.slowness);
+  on_report(Report(entry.report));
+}
+
 void Roster::retire(const std::string& name, bool lingers) {
   const auto [entry, is_new] = retiring_.try_emplace(name);
   const Retirement before = std::exchange(entry->second, {now() + retirement_lease, lingers});
@@ -583,7 +605,8 @@ Fleet Roster::fleet() const {
     fleet.push_back({name, entry.state == "up" && !entry.has_notice(), entry.bench.holds(present),
                      retiring_.contains(name), entry.down_since, entry.report.member.memory_bytes,
                      entry.report.member.failure_domain,
-                     is_large && (name == machine_.self.name || entry.report.parent == machine_.self.name)});
+                     is_large && (name == machine_.self.name || entry.report.parent == machine_.self.name),
+                     is_slow(entry)});
   return fleet;
 }
 

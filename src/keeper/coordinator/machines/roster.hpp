@@ -4,6 +4,7 @@
 // directly, as a second observer, as soon as its heartbeat is late. A suspect is down if that call shows no
 // life either, or if it does not rejoin the tree soon.
 // One that reports is down all the same while its disk has a fault, it takes no calls, or it keeps stalling.
+// So is one whose disk is slow, unless SlowMachines finds it needed.
 //
 // Where the SilenceRecord allows it, a silent machine that runs a job is *written off* sooner. To jobs it is
 // then as if down. To all else it is still a suspect, so if it returns it has cost only their restart.
@@ -49,6 +50,7 @@ class Roster {
     bool examining = false;
     bool takes_no_calls = false;  // by the last examination
     bool stalls_alone = false;    // it is stalling, and most machines are not
+    bool is_left_out = false;     // for its slowness
 
     [[nodiscard]] bool is_given_up() const { return state == "down" || written_off; }
     void give_up() {
@@ -59,6 +61,7 @@ class Roster {
     [[nodiscard]] bool has_notice() const { return report.notice_seconds > 0 && state != "down"; }
     [[nodiscard]] std::string fault() const {
       if (stalls_alone) return "it stands still for most of the time";
+      if (is_left_out && report.fault.empty()) return report.slowness;
       return takes_no_calls ? "it reports, but new connections or large messages do not reach it well"
                             : report.fault;
     }
@@ -74,6 +77,9 @@ class Roster {
   void on_lapse(const std::string& name, Lapse lapse);
   void tick();
   void sit_out(const std::string& name, Duration least);
+  // Those that report a slow disk and could work all the same, whether or not they are left out.
+  [[nodiscard]] std::set<std::string> slow() const;
+  void leave_out(const std::string& name, bool is_left_out);
   // Tests the link to a machine that others have failed to reach or wait for, and goes on until it passes.
   void examine(const std::string& name);
   // Looks briefly at the link to the next of `names`, if a look is due, and examines it if it is thin or
@@ -164,6 +170,7 @@ class Roster {
   void probe(const std::string& name, Duration delay, Timeout timeout);
   void dial(const std::string& name, const std::shared_ptr<Call>& call, Timeout timeout);
   void give_up_if_silent(const std::string& name);
+  [[nodiscard]] bool is_slow(const Entry& entry) const;
   [[nodiscard]] bool may_write_off(const Entry& entry) const;
   // Glances at a machine that has been silent for `length`, until that call shows life or it is written off.
   void await_life(const std::string& name, const std::shared_ptr<Call>& call, Duration length);
@@ -202,6 +209,7 @@ class Roster {
   };
   std::map<std::string, Retirement> retiring_;
   std::set<std::string> noticed_;  // and not down
+  std::set<std::string> slow_;     // by their last reports
   std::set<std::string> free_boots_;
   std::map<std::string, Names> last_stakes_;  // by the boots of those that are closed
   struct Departure {
