@@ -9,4 +9,5 @@
   Inherited parts need no sync any longer, so that one has gone.
 - **Rejected.** Syncing behind the commit costs no delay, but a commit deletes the checkpoint before it, so a copy that fails afterwards leaves one where there had been two. Deleting a file whose sync fails needs no memory, but a flush can fail on a file that is sound and is the last copy.
 - **Cost.** Each disk now writes its partner's short-lived files too, which used to die in the page cache. That is up to twice the bytes. A commit waits for three more syncs and one for each new file, whose writing begins as it arrives.
+  Three `small` H-LU systems on three stand-ins that shared four cores and a disk, with a cut every 100 ms, ran 831,000 tasks in 39 s. Two runs of 7705ebcd ran about 855,000. That is one run on a busy host, and other changes lie between the builds. It has not been measured on real machines.
 - **Test.** `disks_WriteError`, and `AFailedSyncIsRememberedUnderEveryNameOfTheFile`.
