@@ -12,6 +12,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [code-after-run](interfaces/code-after-run.md): The code after `troth::run` runs once, and its exit decides.
 - [continuing](interfaces/continuing.md): Old work goes on only after a requeue, or with `--continue`.
 - [driver](interfaces/driver.md): A driver's tasks run in another process, and its log catches contradictions.
+- [drivers-prologue](interfaces/drivers-prologue.md): Every process that runs a driver's tasks is given what `main` found before it made the driver.
 - [files-on-resume](interfaces/files-on-resume.md): A resume compared the files that a job had used. That was later deleted.
 - [first-use](interfaces/first-use.md): What tripped a new user, and the errors that now say so.
 - [killed-children](interfaces/killed-children.md): A killed child's status never reaches its task.
@@ -26,6 +27,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [standard-input](interfaces/standard-input.md): The standard input is `main`'s, and then a future.
 - [temporary-python-cluster](interfaces/temporary-python-cluster.md): A temporary cluster keeps its results if Python dies.
 - [variables-as-an-input](interfaces/variables-as-an-input.md): Variables travel as an input, and stay out of the catalog.
+- [what-cannot-be-told](interfaces/what-cannot-be-told.md): Five conditions, each with two worlds that look the same.
 
 ## The main job
 
@@ -108,6 +110,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [groups-after-a-restore](recovery/groups-after-a-restore.md): A group is the same wherever a restore puts its tasks.
 - [keeper-checkpoint-copies](recovery/keeper-checkpoint-copies.md): Machines say which copies they have, and the catalog lists none.
 - [keeper-suspicion](recovery/keeper-suspicion.md): Suspicion and election need no lease.
+- [lingering-by-consent](recovery/lingering-by-consent.md): A task lingers only where its program says that it may.
 - [lingering](recovery/lingering.md): A long task outlasts its attempt, and is known by its name and a hash.
 - [one-set-of-rules](recovery/one-set-of-rules.md): Jobs and groups share one set of rules.
 - [pending-cuts](recovery/pending-cuts.md): A restart may use a cut that only the coordinator remembers.
@@ -116,6 +119,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [rerun-or-roll-back](recovery/rerun-or-roll-back.md): Everyone rolls back, rather than rerun only what was lost.
 - [restore-time](recovery/restore-time.md): Where a restore's time goes.
 - [salvage](recovery/salvage.md): A machine with no dealings since the checkpoint keeps its work.
+- [slow-disks](recovery/slow-disks.md): A disk is judged by what another machine's would have taken for the same work.
 - [stall-under-losses](recovery/stall-under-losses.md): Why a job stopped saving while losses kept coming.
 - [third-copy](recovery/third-copy.md): A third copy for small clusters only slowed cuts, and was deleted.
 - [whose-fault](recovery/whose-fault.md): A machine's fault does not count against a job.
@@ -198,6 +202,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [one-account](storage/one-account.md): One account says what needs a machine.
 - [one-protocol](storage/one-protocol.md): There is one protocol, and no code for old programs.
 - [results-set-aside](storage/results-set-aside.md): Only a deletion removes a done result.
+- [site-timelines](storage/site-timelines.md): When a site's etcd begins a timeline.
 - [stopped-folders](storage/stopped-folders.md): Stopped folders refuse a doubtful name, and honour a hash.
 - [two-disks](storage/two-disks.md): Two copies need two file systems.
 
