@@ -12,6 +12,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [code-after-run](interfaces/code-after-run.md): The code after `troth::run` runs once, and its exit decides.
 - [continuing](interfaces/continuing.md): Old work goes on only after a requeue, or with `--continue`.
 - [driver](interfaces/driver.md): A driver's tasks run in another process, and its log catches contradictions.
+- [drivers-credit](interfaces/drivers-credit.md): A driver is held back only by its own backlog.
 - [drivers-prologue](interfaces/drivers-prologue.md): Every process that runs a driver's tasks is given what `main` found before it made the driver.
 - [files-on-resume](interfaces/files-on-resume.md): A resume compared the files that a job had used. That was later deleted.
 - [first-use](interfaces/first-use.md): What tripped a new user, and the errors that now say so.

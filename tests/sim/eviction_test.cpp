@@ -212,7 +212,8 @@ struct Idle {
 };
 
 TEST(Eviction, WhatWasEvictedIsNotWrittenAgainByACheckpoint) {
-  const Program program = program_of<Idle::root>(Idle::count * (Idle::count - 1) / 2, Idle::count + Idle::pauses + 2);
+  const Program program =
+      program_of<Idle::root>(Idle::count * (Idle::count - 1) / 2, Idle::count + Idle::pauses + 2);
   Settings settings = cramped(often_restored(1));
   settings.faults.abandon_one_in = 3;
   EXPECT_GT(run_seeds(6, settings, program)[Probe::restores], 6U);

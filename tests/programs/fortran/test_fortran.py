@@ -23,7 +23,7 @@ target_link_libraries(opened PRIVATE troth::fortran)
 """
 
 
-class FortranTest(unittest.TestCase):
+class FortranCase(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         cls.prefix = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
@@ -44,8 +44,10 @@ class FortranTest(unittest.TestCase):
         self.shell(f"$FC $(pkg-config --variable=module troth-fortran) {source} {options} "
                    "$(pkg-config --cflags --libs troth-fortran) -o program")
 
+
+class FortranTest(FortranCase):
     def test_arrays_of_components_are_read_and_written_in_place(self) -> None:
-        for options in ("-O2 -fuse-ld=gold", "-O0 -fcheck=all,no-array-temps"):
+        for options in ("-O2", "-O0 -fcheck=all,no-array-temps"):
             self.build(HERE / "components.f90", options)
             self.assertEqual(self.shell("./program"), "checked\n", options)
 
@@ -92,6 +94,14 @@ class FortranTest(unittest.TestCase):
         self.assertEqual(needed - lent, set())
         self.assertNotIn("_gfortran_matmul_r8", lent)
         self.assertNotIn("libgfortran", self.shell("ldd program"))
+
+
+class DebianTest(FortranCase):
+    """conda-forge has neither gold nor a static OpenSSL."""
+
+    def test_gold_links_a_program(self) -> None:
+        self.build(HERE / "components.f90", "-fuse-ld=gold")
+        self.assertEqual(self.shell("./program"), "checked\n")
 
     def test_a_static_program_ends_with_its_output(self) -> None:
         self.build(ROOT / "examples/time_loop.f90", "-static")
