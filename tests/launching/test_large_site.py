@@ -61,12 +61,12 @@ class LargeSiteTest(ClusterTest):
         step = {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2000", "SLURM_PROCID": "1000",
                 "SLURM_STEP_NUM_NODES": "2000", "SLURMD_NODENAME": "n1000", "SLURM_LAUNCH_NODE_IPADDR": "127.0.0.1"}
         calls, meeting = self.scratch / "calls", self.scratch / "troth-slurm-7.0.0"
-        tracer = ["strace", "-f", "--seccomp-bpf", "-e", "trace=openat", "-o", calls]
+        tracer = ["strace", "-f", "-y", "--seccomp-bpf", "-e", "trace=openat", "-o", calls]
         task = subprocess.Popen([*tracer, BIN / "troth", "run", "--dir", self.scratch, "--", GUEST, "sum"],
                                 env=self.environment | step, stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
         def listings() -> int:
-            return calls.read_text().count(f'"{meeting}", ')
+            return calls.read_text().count(f"<{meeting}>\n")  # what each call opened, by whatever path
 
         eventually("it has come", (meeting / "task-1000").exists)
         time.sleep(30)
