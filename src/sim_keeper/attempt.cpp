@@ -202,6 +202,7 @@ void Attempt::lead(Work work) {
     if (program.awaits_mail(work)) {
       work.messages.size() == work.files ? read_message(work) : emit_file(work);
     } else if (work.steps < program.steps) {
+      if (program.groups > 0 && work.steps == program.steps / 2 && !await_groups(program, work)) continue;
       ++work.steps;
       ++tally_.tasks;
     } else {
@@ -210,13 +211,37 @@ void Attempt::lead(Work work) {
   }
 }
 
-// An empty object if no coordinator has answered.
-Json Attempt::ask_about_mail(const std::string& type, Json request) const {
-  request.update(
-      {{"job", order_.submission.id}, {"life", order_.life}, {"timeline", order_.moment.timeline}});
+bool Attempt::await_groups(const Program& program, const Work& work) {
+  if (!order_.is_trunk) return true;
+  if (awaited_) return awaited_->empty();
+  awaited_.emplace();
+  const bool reads = !work.messages.empty();
+  std::vector<GroupPlan::Request> requests;
+  for (std::uint64_t serial = 1; serial <= program.groups; ++serial) {
+    const Bundle bundle{{fmt::format("g{}", serial), serial * program.steps},
+                        {reads ? letter_name(work.messages.size() - 1) : ""}};
+    requests.push_back({serial, bundle, 0});
+    (*awaited_)[serial] = group_result(bundle, reads ? work.messages.back() : "");
+  }
+  begin({}, [this, requests] { keeper_.groups.want(order_, requests); });
+  return false;
+}
+
+void Attempt::take_group_result(std::uint64_t serial, const std::string& result) {
+  const std::string& id = order_.submission.id;
+  if (!awaited_ || !awaited_->contains(serial))
+    violation(fmt::format("G1: job {} is given a group's result that it does not await", id));
+  const std::string right = awaited_->extract(serial).mapped();
+  if (!result.empty() && result.find(right) == std::string::npos)
+    violation(fmt::format("G4: a group of job {} has given {}, and not {}", id, result, right));
+  keeper_.cluster.monitor.count(result.empty() ? "groups handed back" : "groups done");
+}
+
+Json ask_about_mail(const Keeper& keeper, const Order& order, const std::string& type, Json request) {
+  request.update({{"job", order.submission.id}, {"life", order.life}, {"timeline", order.moment.timeline}});
   try {
-    const Network& network = keeper_.cluster.network;
-    Json answer = network.call(keeper_.self.address, type, request, 2s);
+    const Network& network = keeper.cluster.network;
+    Json answer = network.call(keeper.self.address, type, request, 2s);
     if (answer.contains("redirect")) answer = network.call(answer["redirect"], type, request, 2s);
     return answer.contains("try_others") ? Json::object() : answer;
   } catch (const std::runtime_error&) {
@@ -225,7 +250,8 @@ Json Attempt::ask_about_mail(const std::string& type, Json request) const {
 }
 
 void Attempt::read_message(Work& work) {
-  const Json answer = ask_about_mail("letters", {{"emitted", false}, {"name", letter_name(work.files)}});
+  const Json answer =
+      ask_about_mail(keeper_, order_, "letters", {{"emitted", false}, {"name", letter_name(work.files)}});
   for (const Letter& letter : answer.value("letters", std::vector<Letter>())) {
     keeper_.cluster.monitor.on_shown(order_.submission.id, letter.blob);
     try {
@@ -243,10 +269,11 @@ void Attempt::emit_file(Work& work) {
   const FilePointer file =
       make_letter(order_.submission.id, order_.life, true, name, text_after(work.messages));
   keeper_.files.cache(file);
-  const Json answer = ask_about_mail("post", {{"emitted", true},
-                                              {"letters", std::vector{Letter{name, file->blob()}}},
-                                              {"from", keeper_.self.name},
-                                              {"identity", identity}});
+  const Json answer = ask_about_mail(keeper_, order_, "post",
+                                     {{"emitted", true},
+                                      {"letters", std::vector{Letter{name, file->blob()}}},
+                                      {"from", keeper_.self.name},
+                                      {"identity", identity}});
   if (answer.contains("objection")) complain(Trouble::failed, answer["objection"]);
   if (!answer.contains("kept")) return;
   keeper_.cluster.monitor.on_shown(order_.submission.id, file->blob());
@@ -259,7 +286,8 @@ void Attempt::make_result(const Work& work) {
   Stray header;
   for (const bool is_emitted : {false, true}) {
     if (program.letters == 0) break;
-    const Json answer = ask_about_mail("letters", {{"emitted", is_emitted}, {"after", 0}, {"at_once", true}});
+    const Json answer = ask_about_mail(keeper_, order_, "letters",
+                                       {{"emitted", is_emitted}, {"after", 0}, {"at_once", true}});
     if (!answer.contains("letters")) return;
     for (const Letter& letter : answer["letters"].get<std::vector<Letter>>())
       (is_emitted ? header.emitted : header.sent)[letter.name] = letter.blob.hash;

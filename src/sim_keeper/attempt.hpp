@@ -6,6 +6,10 @@
 
 namespace troth::keeper::simulated {
 
+// An empty object if no coordinator has answered.
+[[nodiscard]] Json ask_about_mail(const Keeper& keeper, const Order& order, const std::string& type,
+                                  Json request);
+
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
   static constexpr const char* identity = "model";  // of all nodes
@@ -19,6 +23,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // It has been told to stop, though its nodes may take a while to.
   void abandon() { is_over_ = true; }
   void end_nodes();
+  void complain(Trouble trouble, std::string text);
+  // It is "" for a group that is handed back.
+  void take_group_result(std::uint64_t serial, const std::string& result);
 
   [[nodiscard]] const Order& order() const { return order_; }
   [[nodiscard]] Instant began() const { return began_; }
@@ -28,7 +35,6 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
  private:
   // Runs that on a thread of its own, after `delay`, unless the attempt is over by then.
   void begin(Duration delay, std::function<void()> work);
-  void complain(Trouble trouble, std::string text);
   void start_nodes(const Checkpoint& cut);
   void repair(const std::vector<Part>& committed, const std::vector<Part>& loaded);
   void save(const Part& part);
@@ -45,7 +51,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void read_message(Work& work);
   void emit_file(Work& work);
   void make_result(const Work& work);
-  [[nodiscard]] Json ask_about_mail(const std::string& type, Json request) const;
+  // Returns whether all have returned.
+  [[nodiscard]] bool await_groups(const Program& program, const Work& work);
 
   Keeper& keeper_;
   const Order order_;
@@ -63,6 +70,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::optional<Part> uncopied_;  // the latest that was left out meanwhile
   std::int64_t epoch_ = 0;        // of the latest cut
   Instant next_cut_;
+  std::optional<std::map<std::uint64_t, std::string>> awaited_;  // the groups' right results, by serial
 };
 
 }  // namespace troth::keeper::simulated

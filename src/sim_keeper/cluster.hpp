@@ -1,6 +1,7 @@
 // Everything that one run models.
 #pragma once
 
+#include "sim_keeper/group_store.hpp"
 #include "sim_keeper/memory_catalog.hpp"
 #include "sim_keeper/monitor.hpp"
 #include "sim_keeper/network.hpp"
@@ -13,6 +14,8 @@ struct Cluster {
   Monitor monitor{machines};
   MemoryCatalog catalog{monitor};
   unsigned failure_domains = 0;
+  bool has_groups = false;                          // its jobs do
+  std::map<std::string, GroupStores> group_stores;  // by machine
 
   // It is yet to be started.
   Machine& add_machine();

@@ -31,6 +31,7 @@ Keeper::Keeper(Cluster& its_cluster)
 void Keeper::tick() {
   office.tick();
   board.tick();
+  groups.tick();
   send_tallies();
   remember_members();
   if (report_.keeps_files == process.machine->disk.kept.empty()) report_soon();
@@ -54,6 +55,7 @@ void Keeper::on_board(const Names& keys) {
     report_soon();
   }
   for (const std::string& id : ids) follow(id);
+  groups.follow_board();
   has_new_board_ = true;
   const Json* const leavers = board.find(departures_key);
   const Leaver own = leavers == nullptr ? Leaver() : leavers->value(self.name, Leaver());
@@ -172,13 +174,14 @@ void Keeper::send_report() {
       report_.shares[id] = job.is_stopping ? Share{.pids = job.attempt->share().pids} : job.attempt->share();
     if (job.lingerer != 0) report_.shares[id].pids.push_back(2);
   }
+  groups.add_to(report_);
   board.send_up(report_, tallies());
 }
 
 Tallies Keeper::tallies() const {
   Tallies all;
   for (const auto& [id, job] : jobs_) {
-    if (job.attempt && !job.is_stopping) all[job.token] = job.attempt->tally();
+    if (job.attempt && !job.is_stopping) groups.add_to(id, all[job.token] = job.attempt->tally());
   }
   return all;
 }
@@ -238,13 +241,10 @@ Json Keeper::serve(const Json& request) {
          return Json::object();
        }},
       {"reread_parts", [](Keeper& own, const Json& asked) { return own.parts.reread_parts(asked); }},
-      {"group_copies",
-       [](Keeper&, const Json&) -> Json {
-         return {{"copies", Json::array()}};
-       }},
       {"try_start",
        [](Keeper&, const Json&) -> Json { return Share{.started = true, .identity = Attempt::identity}; }},
   };
+  if (std::optional<Json> answer = groups.serve(request)) return std::move(*answer);
   const auto answer = answers.find(request.at("type"));
   return answer == answers.end() ? office.coordinate(request) : answer->second(*this, request);
 }

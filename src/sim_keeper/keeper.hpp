@@ -7,6 +7,7 @@
 #include "sim_keeper/attempt.hpp"
 #include "sim_keeper/board.hpp"
 #include "sim_keeper/file_keeper.hpp"
+#include "sim_keeper/groups.hpp"
 #include "sim_keeper/office.hpp"
 #include "sim_keeper/part_keeper.hpp"
 
@@ -39,6 +40,7 @@ class Keeper {
   Board board;
   FileKeeper files;
   PartKeeper parts;
+  Groups groups{*this};
   Office office{*this};
 
  private:

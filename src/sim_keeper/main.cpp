@@ -79,6 +79,7 @@ int run(int argc, char** argv) {
   app.add_option("--most-failures", most_failures, "Start no more seeds once this many have failed");
   app.add_option("--machines", scenario.machines, "The default is three to six")->check(CLI::Range(2, 10000));
   app.add_flag("--site", scenario.is_at_site, "The catalog is a site's etcd, which may be restored unseen");
+  app.add_flag("--groups", scenario.has_groups, "The jobs have groups");
   app.add_flag("--trace", scenario.traces,
                "Print the keepers' logs, the faults, and each file that is kept or lost");
   CLI11_PARSE(app, argc, argv);
@@ -86,6 +87,7 @@ int run(int argc, char** argv) {
   std::string replay = argv[0];
   if (scenario.machines != 0) replay += fmt::format(" --machines {}", scenario.machines);
   if (scenario.is_at_site) replay += " --site";
+  if (scenario.has_groups) replay += " --groups";
   Sweep sweep(replay);
   for (; seeds > 0 && sweep.failures() < most_failures; --seeds, ++scenario.seed) {
     sweep.start(scenario);

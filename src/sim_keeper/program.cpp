@@ -7,7 +7,7 @@
 
 namespace troth::keeper::simulated {
 
-TROTH_JSON(Program, serial, steps, letters, has_segment)
+TROTH_JSON(Program, serial, steps, letters, has_segment, groups)
 
 Program Program::of(const Submission& submission) { return Json::parse(submission.command.at(1)); }
 

@@ -11,6 +11,7 @@ struct Program {
   unsigned steps = 1;
   unsigned letters = 0;  // of each kind
   bool has_segment = false;
+  unsigned groups = 0;  // which it awaits halfway, and which read its latest message for themselves
 
   [[nodiscard]] static Program of(const Submission& submission);
   [[nodiscard]] Names command() const;

@@ -23,6 +23,7 @@ class Director {
  private:
   void direct(const Scenario& scenario) {
     if (scenario.is_at_site) cluster_.catalog.move_to_site();
+    cluster_.has_groups = scenario.has_groups;
     cluster_.failure_domains = dice().among({0U, 0U, 2U, 3U});
     cluster_.catalog.slow_down(dice().among<Duration>({2ms, 2ms, 20ms, 150ms}));
     for (unsigned left = scenario.machines > 0 ? scenario.machines : dice().between(3, 6); left > 0; --left)

@@ -11,6 +11,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   unsigned machines = 0;    // 0 draws from three to six
   bool is_at_site = false;  // see MemoryCatalog
+  bool has_groups = false;
   bool traces = false;
 };
 

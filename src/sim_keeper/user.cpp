@@ -22,6 +22,7 @@ void User::play(Instant until) {
 bool User::submit() {
   program_ = {cluster_.monitor.on_submission(), dice().between(1, 30), dice().between(0, 3),
               dice().one_in(4)};
+  if (cluster_.has_groups) program_.groups = dice().between(1, 5);
   sent_ = 0;
   const FilePointer file = program_.file(id_);
   const Submission submission{.id = id_,

@@ -25,6 +25,11 @@ class ReplayTest(unittest.TestCase):
     def test_a_sites_etcd_is_restored_unseen(self) -> None:
         self.assertIn("restores unseen", run("--site", "--seeds", 10))
 
+    def test_groups_are_restored_and_sheltered(self) -> None:
+        counts = run("--groups", "--seeds", 60)
+        for event in ("groups done", "groups restored", "groups sheltered"):
+            self.assertIn(event, counts)
+
     def test_runs_reach_every_kind_of_event(self) -> None:
         counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 100).splitlines())
         for event in ("checkpoints", "disks changed", "emitted files", "go back", "holds", "jobs cancelled",
