@@ -24,3 +24,8 @@ With the fix undone, so that no new coordinator begins a timeline, 2 seeds of 60
 ## Left
 
 Groups have one machine, and never crash or lag. The dispatcher dismisses nobody. Nothing checks that a machine leaves with no last copy of a group's checkpoint, or that a held job's groups have stopped.
+
+## A test that passed by luck
+
+`test_runs_reach_every_kind_of_event` failed in this round, since none of its 100 seeds started behind a young cut. No fix had made that rare: 1,000 seeds gave 19 such starts at 7705ebcd, and 15 afterwards.
+So about one change in five would have failed it. It now demands the same events of 800 seeds, which are among the 2,000 that CI checks.

@@ -31,7 +31,8 @@ class ReplayTest(unittest.TestCase):
             self.assertIn(event, counts)
 
     def test_runs_reach_every_kind_of_event(self) -> None:
-        counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 100).splitlines())
+        """The rarest come in one seed of 70, and any change of the coordinator draws those anew."""
+        counts = dict(line.rsplit(" ", 1) for line in run("--seeds", 800, "--jobs", 2).splitlines())
         for event in ("checkpoints", "disks changed", "emitted files", "go back", "holds", "jobs cancelled",
                       "jobs deleted", "jobs done", "machines let go", "messages", "promotions",
                       "starts from a young cut", "starts behind a young cut", "starts from a pending cut",
