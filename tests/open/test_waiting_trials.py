@@ -1,9 +1,7 @@
 """An open bug in how fast waiting work is dropped."""
 
-import time
-
-from bugs import TRIGGER
-from harness import BIN, ClusterTest
+from bugs import BUILT, TRIGGER, within
+from harness import ClusterTest
 
 
 class WaitingTrialsTest(ClusterTest):
@@ -15,9 +13,7 @@ class WaitingTrialsTest(ClusterTest):
 
     def assert_soon_dropped(self, kind: str) -> None:
         self.up(2, "--memory", "1G")
-        job = self.troth("submit", "--", BIN.parent / "tests/waiting_trials", 200_000, kind if TRIGGER else "plain").strip()
-        deadline = time.monotonic() + 40
-        while self.job(job)["state"] in ("queued", "running") and time.monotonic() < deadline:
-            time.sleep(0.5)
-        self.assertNotEqual(self.job(job)["state"], "running", "its steps are still being dropped")
+        job = self.troth("submit", "--", BUILT / "waiting_trials", 200_000, kind if TRIGGER else "plain").strip()
+        has_ended = within(40, lambda: self.job(job)["state"] not in ("queued", "running"))
+        self.assertTrue(has_ended, "its steps are still being dropped")
         self.assertEqual(self.wait(job)["result"], "42")
