@@ -13,7 +13,7 @@ class WaitingTrialsTest(ClusterTest):
 
     def assert_soon_dropped(self, kind: str) -> None:
         self.up(2, "--memory", "1G")
-        job = self.troth("submit", "--", BUILT / "waiting_trials", 200_000, kind if TRIGGER else "plain").strip()
+        job = self.troth("submit", "--", BUILT / "waiting_trials", 500_000, kind if TRIGGER else "plain").strip()
         has_ended = within(40, lambda: self.job(job)["state"] not in ("queued", "running"))
         self.assertTrue(has_ended, "its steps are still being dropped")
         self.assertEqual(self.wait(job)["result"], "42")
