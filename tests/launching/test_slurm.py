@@ -476,8 +476,8 @@ class TasksTest(SlurmTest):
         (keeper,) = (machine["keeper_pid"] for machine in machines if machine["name"] == node)
         return keeper, int(self.lab("sh", "ada", node, f"ps -o ppid= {keeper}").stdout)
 
-    def kill_on_second_node(self, which: int) -> None:
-        self.batch(HOLD, "--nodes=2")
+    def kill_on_second_node(self, which: int, nodes: int) -> None:
+        self.batch(HOLD, f"--nodes={nodes}")
         self.await_checkpoint()
         self.lab("sh", "ada", "n2", f"kill -9 {self.keeper_and_task('n2')[which]}").check_returncode()
         self.release()
@@ -485,10 +485,20 @@ class TasksTest(SlurmTest):
         self.await_end()
 
     def test_a_killed_keeper_is_started_again(self) -> None:
-        self.kill_on_second_node(0)
+        self.kill_on_second_node(0, 2)
 
     def test_a_killed_task_is_not_waited_for(self) -> None:
-        self.kill_on_second_node(1)
+        self.kill_on_second_node(1, 3)
+
+    def test_no_job_is_done_on_the_last_node(self) -> None:
+        self.batch(HOLD, "--nodes=2")
+        self.await_checkpoint()
+        keeper, task = self.keeper_and_task("n2")
+        self.lab("sh", "ada", "n2", f"kill -9 {task} {keeper}").check_returncode()
+        self.release()
+        self.await_end()
+        self.assertIn("cannot end without n2", (self.home / "out").read_text())
+        self.assertNotIn('"done"', (self.home / "out").read_text())
 
     def test_a_node_that_was_paused_as_the_job_ended_leaves_too(self) -> None:
         self.batch(HOLD)

@@ -70,15 +70,27 @@ class LossTest(SshLab):
 
     def lose(self, host: str) -> None:
         command = self.start_held()
+        before = set(self.find("tmp/*/machines/this/keeper.json"))
         self.kill_ssh(host)
-        eventually("its folder goes", lambda: len(self.find("tmp/*/machines/this/keeper.json")) == 1)
-        self.finish(command)
+        eventually("its folder goes", lambda: len(before & set(self.find("tmp/*/machines/this/keeper.json"))) == 1)
+        self.assertEqual({copy["machine"] for copy in self.finish(command)["result_copies"]}, {"alpha", "beta"})
 
     def test_the_job_outlives_the_first_session_of_two(self) -> None:
         self.lose("alpha")
 
     def test_the_job_outlives_the_second_session_of_two(self) -> None:
         self.lose("beta")
+
+    def test_no_job_is_done_on_the_last_host(self) -> None:
+        command = self.start_held()
+        self.config.write_text(f"Host beta\n HostName 127.0.0.1\n Port {self.reserve_port()}\n{self.config.read_text()}")
+        self.kill_ssh("beta")
+        eventually("its folder goes", lambda: len(self.find("tmp/*/machines/this/keeper.json")) == 1)
+        self.release()
+        output, errors = command.communicate(timeout=PATIENCE_SECONDS)
+        self.assertEqual((command.returncode, output), (1, ""))
+        self.assertIn("cannot end without beta", errors)
+        self.assert_nothing_runs()
 
     def test_a_killed_keeper_starts_again(self) -> None:
         command = self.start_held()

@@ -105,7 +105,9 @@ class OwnCluster {
 
   // To be called during any wait for that job. It starts keepers again, and gives up lost hosts.
   [[nodiscard]] std::function<void()> watch(const std::string& id) {
-    return [this, losses = std::make_shared<LossWatch>(dir(), is_temporary_, id)] {
+    std::function<void()> recall;
+    if (hosts_) recall = [this] { hosts_->recall_lost_host(); };
+    return [this, losses = std::make_shared<LossWatch>(dir(), is_temporary_, id, recall)] {
       losses->look(lost_machines());
     };
   }

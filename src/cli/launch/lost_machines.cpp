@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "cli/launch/local_cluster.hpp"
+#include "cli/launch/remote_cluster.hpp"
 #include "control/process.hpp"
 
 namespace troth::cli {
@@ -41,8 +41,8 @@ bool KeeperReviver::keep_alive() {
   return pid_ != 0;
 }
 
-void forget_lost(const fs::path& dir, const Names& machines,
-                 const std::function<bool(std::uint32_t)>& is_lost) {
+Names forget_lost(const fs::path& dir, const Names& machines, bool may_leave_one,
+                  const std::function<bool(std::uint32_t)>& is_lost) {
   try {
     Client client(dir);
     const Json status = client.try_call("status", {{"jobs", false}}, 0s);
@@ -57,23 +57,40 @@ void forget_lost(const fs::path& dir, const Names& machines,
       if ((stalled || std::ranges::count(down, machines[index]) > 0) && is_lost(index))
         lost.push_back(machines[index]);
     }
-    if (!lost.empty()) (void)client.try_call("forget", {{"machines", lost}, {"force", true}}, 0s);
+    if (lost.empty()) return {};
+    std::size_t remaining = 0;
+    for (std::uint32_t index = 0; index < machines.size() && remaining < 2; ++index)
+      remaining += is_lost(index) ? 0 : 1;
+    if (remaining < 2 && !may_leave_one) return lost;
+    (void)client.try_call("forget", {{"machines", lost}, {"force", true}}, 0s);
   } catch (const std::runtime_error&) {
-    return;  // the next call tries again
+    return {};  // the next call tries again
   }
+  return {};
 }
 
-LossWatch::LossWatch(const fs::path& dir, bool is_temporary, std::string job)
-    : dir_(fs::absolute(dir)), is_temporary_(is_temporary), job_(std::move(job)) {}
+std::string describe_last_machine(const Names& spared) {
+  return fmt::format("the job cannot end without {}, since its result needs two machines",
+                     fmt::join(spared, ", "));
+}
+
+LossWatch::LossWatch(const fs::path& dir, bool is_temporary, std::string job, std::function<void()> recall)
+    : dir_(fs::absolute(dir)),
+      is_temporary_(is_temporary),
+      job_(std::move(job)),
+      recall_(std::move(recall)) {}
 
 void LossWatch::look(const Names& lost) {
   if (lost.empty()) return stuck_since_.reset();
   if (keeper::now() < next_look_) return;
   next_look_ = keeper::now() + watch_interval;
-  if (is_temporary_) return forget_lost(dir_, lost, [](std::uint32_t) { return true; });
-  if (!is_stuck()) return stuck_since_.reset();
+  const Names hosts = recall_ ? hosts_of(dir_) : lost;
+  const auto is_lost = [&](std::uint32_t index) { return std::ranges::count(lost, hosts[index]) > 0; };
+  const Names spared = is_temporary_ ? forget_lost(dir_, hosts, !recall_, is_lost) : Names();
+  if (is_temporary_ ? spared.empty() : !is_stuck()) return stuck_since_.reset();
   stuck_since_ = stuck_since_.value_or(keeper::now());
-  if (keeper::now() < *stuck_since_ + stuck_limit) return;
+  if (keeper::now() < *stuck_since_ + stuck_limit) return is_temporary_ ? recall_() : void();
+  if (is_temporary_) throw std::runtime_error(describe_last_machine(spared));
   throw std::runtime_error(
       fmt::format("the cluster cannot go on without {}; 'troth up --dir {}' resumes the job",
                   fmt::join(lost, ", "), dir_.string()));

@@ -191,6 +191,15 @@ class Launch {
     return found.size() < arrivals_.size() ? found : std::vector<SshSession*>();
   }
 
+  // The cluster runs on those `machines` of a `status` that are not `lost`.
+  void join(const Json& machines, const Names& lost) {
+    for (const Json& machine : machines) {
+      if (std::ranges::count(lost, machine.at("name").get<std::string>()) > 0) continue;
+      const std::string& address = addresses_.emplace_back(machine.at("address"));
+      order_.hints.push_back(address.substr(0, address.rfind(':')));
+    }
+  }
+
   // Starts all but those that are for `later`, and returns the addresses of all that run.
   Names start(const security::Credentials& credentials, bool for_good,
               const std::vector<SshSession*>& later = {}) {
@@ -321,14 +330,15 @@ RemoteCluster::RemoteCluster(const ClusterOptions& options, Life life) : dir_(fu
   const fs::path disk = plan.disk.empty() ? dir : disk_of(plan.disk, credentials);
 
   sessions_.emplace(plan.hosts, plan.ssh);
+  greeting_ = {{"task", "launch"},
+               {"life", life},
+               {"launcher", keeper::home_of(dir)},
+               {"takes_over", options.origin == Origin::restored},
+               {"one_disk", plan.settings.value("one_disk", false)}};
   for (SshSession& session : *sessions_) {
-    session.send({{"task", "launch"},
-                  {"life", life},
-                  {"launcher", keeper::home_of(dir)},
-                  {"takes_over", options.origin == Origin::restored},
-                  {"one_disk", plan.settings.value("one_disk", false)},
-                  {"folder", life == Life::temporary ? fs::path(plan.disk)
-                                                     : disk / hosts_folder / session.host().name}});
+    greeting_["folder"] =
+        life == Life::temporary ? fs::path(plan.disk) : disk / hosts_folder / session.host().name;
+    session.send(greeting_);
   }
   const bool founded = fs::exists(dir / hosts_file);
   Launch launch(plan, options.origin, founded, life != Life::lasting);
@@ -394,6 +404,30 @@ const Names& RemoteCluster::lost_hosts() {
     }
   }
   return lost_;
+}
+
+void RemoteCluster::recall_lost_host() {
+  if (lost_.size() == hosts_of(dir_).size()) return;
+  std::ranges::rotate(lost_, std::prev(lost_.end()));
+  SshSession& session =
+      *std::ranges::find(*sessions_, lost_.front(), [](const SshSession& each) { return each.host().name; });
+  if (!session.reopen()) return;
+  try {
+    const Plan plan = keeper::load_versioned(dir_ / hosts_file).value();
+    Client client(dir_);
+    Launch launch(plan, Origin::untold, true, true);
+    session.send(greeting_);
+    launch.meet(session, false);
+    launch.join(client.try_call("status", {{"jobs", false}}, 0s).at("machines"), lost_);
+    write_peers(dir_, launch.start(credentials_in(dir_), true));
+    remark("troth: {} has joined again\n", lost_.front());
+    lost_.erase(lost_.begin());
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const std::exception& error) {
+    session.hang_up();
+    remark("troth: {}\n", error.what());
+  }
 }
 
 bool RemoteCluster::awaits_silent_host() {

@@ -41,6 +41,8 @@ class RemoteCluster {
 
   // Call it often while a job runs. A host whose session has ended stops its keeper for good.
   [[nodiscard]] const Names& lost_hosts();
+  // For a temporary cluster. Tries to start a new keeper on the next of those.
+  void recall_lost_host();
   // Whether a host that is out of reach may yet return.
   [[nodiscard]] bool awaits_silent_host();
 
@@ -52,6 +54,7 @@ class RemoteCluster {
   fs::path dir_;
   std::optional<SshSessions> sessions_;
   Names lost_;
+  Json greeting_;
 };
 
 // The hosts' side.

@@ -1,5 +1,9 @@
 #include "cli/launch/slurm.hpp"
 
+#include <unistd.h>
+
+#include <csignal>
+
 #include "cli/commands/checkup.hpp"
 #include "cli/launch/host.hpp"
 #include "cli/launch/job_folder.hpp"
@@ -105,6 +109,12 @@ class Task {
     } catch (const Finished&) {
       status.reset();
     } catch (const std::exception& error) {
+      if (is_stranded_) {
+        forget_interrupt();
+        reported_for_ = {plan_.nodes.front(), plan_.order.join.front()};
+        meeting_.finish(Json::object());
+        return 1;
+      }
       if (!meeting_.is_finished()) {
         if (checkpoints_ && submitted_ && dynamic_cast<const Interrupted*>(&error) != nullptr) {
           reviver_.reset();
@@ -128,7 +138,7 @@ class Task {
     return status.value_or(0);  // srun exits with the worst status, which is the reporter's
   }
 
-  // The first node, if this task has reported, or has found that a driver died with it.
+  // The first node, if this task has reported, or has found that the run cannot end.
   [[nodiscard]] const std::optional<SlurmNode>& reported_for() const { return reported_for_; }
 
  private:
@@ -270,10 +280,13 @@ class Task {
   // Slurm never gives back a node that it has taken from a job, nor starts a task again.
   void forget_lost_nodes() {
     std::optional<Names> allocated;
-    forget_lost(keeper_folder(), plan_.nodes, [&](std::uint32_t task) {
+    const Names spared = forget_lost(keeper_folder(), plan_.nodes, has_ended_, [&](std::uint32_t task) {
       if (!allocated) allocated = allocated_nodes();
       return is_lost(task, *allocated);
     });
+    if (spared.empty() || has_ended_ || meeting_.is_finished() || is_stranded_.exchange(true)) return;
+    remark("troth: {}\n", describe_last_machine(spared));
+    ::kill(::getpid(), SIGTERM);  // which ends any wait, and reaches a driver's program
   }
 
   static Json status_of(Client& client) { return client.try_call("status", {{"jobs", false}}, 5s); }
@@ -352,6 +365,7 @@ class Task {
     if (!meeting_.claim_report()) {
       for (const Instant began = now(); now() < began + meeting_limit;) meeting_.pause(began);
     }
+    has_ended_ = true;
     output_.reset();
     reported_for_ = {plan_.nodes.front(), plan_.order.join.front()};
     const Handover handover = report(client, job, plan_.job_folder, *emitted);
@@ -372,6 +386,8 @@ class Task {
   StepPlan plan_;
   std::optional<Parcel> parcel_;  // the first task's
   bool submitted_ = false;
+  std::atomic<bool> has_ended_ = false;    // the job
+  std::atomic<bool> is_stranded_ = false;  // on the last node
   std::optional<SlurmNode> reported_for_;
   std::optional<Repeater> reviver_;  // last, so that it stops first
 };

@@ -28,16 +28,22 @@ constexpr Duration tidying_limit = 35s;
 constexpr Duration silence_limit = 30s;
 constexpr int shell_found_nothing = 127;
 constexpr unsigned most_calls = 6;
+constexpr unsigned most_reopenings = 15;
 constexpr std::ptrdiff_t most_repeated_at_once = 8;  // sshd's MaxStartups is 10 by default
 constexpr Duration first_pause = 200ms;
 
 // ssh gives one status for every failure. A refused key must not be offered again, or the account may be
 // locked.
+bool tells_of_a_refusal(const std::string& complaints) {
+  return std::ranges::any_of(
+      std::array{"Permission denied", "verification failed", "authentication failures"},
+      [&](const char* words) { return complaints.find(words) != std::string::npos; });
+}
+
 bool tells_of_a_drop(const std::string& complaints) {
   const auto has = [&](const char* words) { return complaints.find(words) != std::string::npos; };
   return (has("Connection closed by") || has("Connection reset by") || has("_exchange_identification")) &&
-         !has("Permission denied") && !has("verification failed") && !has("authentication failures") &&
-         !has("open failed") && !has("ssh: ");
+         !tells_of_a_refusal(complaints) && !has("open failed") && !has("ssh: ");
 }
 
 std::string shell_quoted(const std::string& word) {
@@ -201,6 +207,20 @@ bool SshSession::has_ended() {
     heard_ = now();
     is_silent_ = false;
   }
+}
+
+bool SshSession::reopen() {
+  int status = 1;
+  if (const int pid = std::exchange(pid_, -1); pid > 0) TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0));
+  if (status == 0 || tells_of_a_refusal(read_whole_file(complaints_file()))) reopenings_ = most_reopenings;
+  if (reopenings_ == most_reopenings) return false;
+  ++reopenings_;
+  calls_ = 0;
+  unread_.clear();
+  hung_up_.reset();
+  is_silent_ = false;
+  call();
+  return true;
 }
 
 bool SshSession::falls_silent() { return now() > heard_ + silence_limit && !std::exchange(is_silent_, true); }

@@ -36,6 +36,9 @@ class SshSession {
   // heard again it is not waited for to tidy up.
   [[nodiscard]] bool falls_silent();
   [[nodiscard]] bool is_silent() const { return is_silent_; }
+  // For one that has_ended(). Unless the host ended it by itself, or it has been opened many times, this
+  // opens it afresh. Returns whether it did.
+  [[nodiscard]] bool reopen();
   // Lets the host begin to tidy up.
   void hang_up();
 
@@ -57,6 +60,7 @@ class SshSession {
   Names arguments_;
   Stage stage_ = Stage::calling;
   unsigned calls_ = 0;
+  unsigned reopenings_ = 0;
   Instant next_call_;
   std::string unanswered_;  // what was sent before the session settled
   keeper::Descriptor channel_;
