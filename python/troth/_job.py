@@ -103,7 +103,7 @@ class Job(concurrent.futures.Future[Result]):
 
     def cancel(self) -> bool:
         """Ends the job, even if it is running. Returns False if its future has ended in another way."""
-        if not self.done():
+        if not self.done() or self.report.get("too_old"):
             self._link.call("cancel", job=self._name)
         elif not self.cancelled() and isinstance(self.exception(), Unreachable):
             with contextlib.suppress(Error):  # The job may go on, if the cluster has come back.
@@ -155,6 +155,8 @@ class Job(concurrent.futures.Future[Result]):
         if answer["ended"]:
             with callbacks_afterwards(), contextlib.suppress(concurrent.futures.InvalidStateError):
                 self._settle()
+        elif self.report.get("too_old"):
+            self._abandon(Error(self.report["waiting"]))
 
     def _settle(self) -> None:
         if self.state == "done" and (problem := self.report.get("out", {}).get("error")):

@@ -5,13 +5,17 @@ import os
 import pathlib
 import shutil
 import signal
+import sys
 import tarfile
 import unittest
 
-from harness import BIN, eventually, files_with
+from harness import BIN, PATIENCE_SECONDS, eventually, files_with
 from isolation import isolate
 from record import TOKENS
 from test_releases import HERE, ReleasesTest
+
+sys.path.insert(0, str(HERE.parents[1] / "python"))
+import troth  # noqa: E402
 
 ADVICE = "was built with another version of Troth; rebuild it"
 
@@ -83,6 +87,16 @@ class OldProgramTest(ReleasesTest):
         self.assertEqual(programs, [b"\x7fELF"] * 2)
         self.troth("delete", "talking")
         eventually("they go", lambda: not self.contents_of("talking"))
+
+    def test_python_does_not_wait_for_one_and_can_cancel_it(self) -> None:
+        self.unpack(HERE / "6777516b/later.tar.xz")
+        self.troth("up", "--restored")
+        with troth.Cluster.join(self.dir, command=BIN / "troth") as cluster:
+            job = cluster.job("talking")
+            self.assertRaisesRegex(troth.Error, "too old", job.result, PATIENCE_SECONDS)
+            job.cancel()
+            self.assertEqual(self.job("talking")["state"], "cancelled")
+            job.delete()
 
     def drain(self, name: str) -> None:
         os.kill(self.machine(name)["keeper_pid"], signal.SIGTERM)
