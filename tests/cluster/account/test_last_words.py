@@ -99,6 +99,25 @@ class UncountedCopyTest(PastCase):
         self.troth("resume", job)
         self.assert_nothing_repeated(job)
 
+    def test_a_result_that_no_other_machine_can_take_keeps_one_that_no_record_names(self) -> None:
+        self.up(3)
+        self.finish_monday()
+        self.troth("down")
+        copies = self.kept("a")
+        (leaver,) = {"m0", "m1", "m2"} - {copy.parents[2].name for copy in copies}
+        (place := self.folder(leaver) / "kept/node0").mkdir(parents=True, exist_ok=True)
+        shutil.copy(copies[0], place)
+        for copy in copies:
+            copy.unlink()
+            (copy / "obstacle").mkdir(parents=True)
+        self.troth("up")
+        self.assert_refused("the result of job a", "retire", "--dir", self.dir, "--timeout", 6, leaver)
+        for copy in copies:
+            shutil.rmtree(copy)
+        self.troth("retire", leaver)
+        self.wipe(leaver)
+        self.assertEqual(self.troth("result", "a"), "monday\n")
+
     def test_forget_spares_a_checkpoint_that_its_job_is_doing_without(self) -> None:
         self.up(5, *LONG_GRACE)
         job = self.race("--machines", 2)

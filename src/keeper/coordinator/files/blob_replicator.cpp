@@ -126,8 +126,10 @@ void BlobReplicator::list_need(Account& account, Need need) {
   if (try_ && !account.are_dead()) {
     for (const Candidate& candidate : try_->candidates) need.holders.push_back(candidate.member.name);
   }
-  // The next try asks those that leave.
-  if (charge_.recorded && out_of_reach() && judged_version_ != roster.version() && !account.are_dead())
+  // The next try asks those that leave. One that fails for another reason, as a full disk, shows nothing of
+  // them.
+  if (charge_.recorded && out_of_reach() && (judged_version_ != roster.version() || !is_found_nowhere_) &&
+      !account.are_dead())
     std::ranges::copy(account.machines(), std::back_inserter(need.holders));
   if (charge_.recorded && out_of_reach() && account.are_dead())
     std::ranges::set_intersection(account.machines(), roster.unheard(), std::back_inserter(need.holders));
@@ -464,6 +466,7 @@ void BlobReplicator::on_outcome(const Outcome& outcome, std::size_t wanted) {
   if (ended->rereads || charge_.copies.empty()) read_at_ = now();
   judged_version_ = tried_version_;
   missing_ = outcome.missing;
+  is_found_nowhere_ = !outcome.lacking.empty();
   for (const std::string& name : outcome.silent) leadership_.roster.examine(name);
   out_of_reach_since_ =
       outcome.copies.empty() ? std::optional(out_of_reach_since_.value_or(now())) : std::nullopt;

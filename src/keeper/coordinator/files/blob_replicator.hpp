@@ -144,6 +144,7 @@ class BlobReplicator {
   std::string lost_hash_;
   std::set<std::string> missing_;
   std::string problem_;
+  bool is_found_nowhere_ = false;  // by some machine in the last try, although it asked all the sources
   bool must_reread_ = false;
   bool must_ask_all_ = false;
   // The roster's arrivals when every machine was last asked, unless a copy has been found since.
