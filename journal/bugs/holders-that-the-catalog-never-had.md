@@ -6,6 +6,6 @@
 - **Wrong guess.** [That nothing could tell the coordinator to wait](unnamed-holder-not-awaited.md). The other keepers had seen those machines.
 - **Fix.** Each keeper notes the members that it has seen in `keeper.met`, beside its kept files. A coordinator asks for those that it lacks, and lists them as down and [unheard](forget-took-an-unheard-machine.md). A job that misses a file waits while any machine is unheard.
   In a large cluster, the search of every machine is now repeated when one returns.
-- **Left.** If every disk that is up was restored whole, none knows of the newcomers. Nor is one listed whose name the restored catalog has as forgotten.
+- **Left.** If every disk that is up was restored whole, none knows of the newcomers. Nor is one listed that was forgotten while it was unheard, and joined again in the lost past. Any other that came back is told by its boot, which a tester showed to be needed.
 - **Tests.** `WaitTest` in tests/cluster/account/test_unheard.py.
 - **Cost.** A keeper syncs one small file when the members change, at most once a tick in a large cluster. A job that misses a file waits until the machine returns or is forgotten.

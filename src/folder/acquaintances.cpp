@@ -14,9 +14,9 @@ void Acquaintances::look_for(const std::string& name, const Board& board) {
     // One that has not reported may have been listed on this keeper's word, which the catalog may yet lack.
     const bool has_reported = !member->at("boot").get_ref<const std::string&>().empty();
     if (!has_reported && met_.contains(name)) return;
-    const std::pair seen{member->at("address").get<std::string>(), has_reported ? timeline_ : ""};
+    const Acquaintance seen{member->at("address"), member->at("boot"), has_reported ? timeline_ : ""};
     has_changed_ = std::exchange(met_[name], seen) != seen || has_changed_;
-  } else if (const auto known = met_.find(name); known != met_.end() && known->second.second == timeline_) {
+  } else if (const auto known = met_.find(name); known != met_.end() && known->second.timeline == timeline_) {
     met_.erase(known);
     has_changed_ = true;
   }
@@ -40,7 +40,7 @@ void Acquaintances::answer(const Json& request, Json& answer) {
   if (!request.contains("wants_unlisted")) return;
   Json& unlisted = answer["unlisted"] = Json::object();
   for (const auto& [name, seen] : met_) {
-    if (seen.second != timeline_) unlisted[name] = seen.first;
+    if (seen.timeline != timeline_) unlisted[name] = seen;
   }
 }
 

@@ -14,6 +14,15 @@
 
 namespace troth::keeper {
 
+struct Acquaintance {
+  std::string address;
+  std::string boot;
+  std::string timeline;  // in which it was last seen
+
+  bool operator==(const Acquaintance&) const = default;
+};
+TROTH_JSON(Acquaintance, address, boot, timeline)
+
 class Acquaintances {
  public:
   using Board = std::function<const Json*(const std::string& key)>;
@@ -31,8 +40,8 @@ class Acquaintances {
  private:
   void look_for(const std::string& name, const Board& board);
 
-  std::string timeline_;                                            // of the board
-  std::map<std::string, std::pair<std::string, std::string>> met_;  // the address and timeline, by name
+  std::string timeline_;  // of the board
+  std::map<std::string, Acquaintance> met_;
   bool has_changed_ = false;
 };
 

@@ -35,6 +35,8 @@ constexpr std::size_t remembered_peers = 8;
 constexpr int undrained_status = 3;
 constexpr const char* undrained_advice = "this machine has not been drained, so keep its disk";
 
+std::atomic<bool> has_late_notice = false;  // SIGTERM has come after the loop had stopped
+
 // `--machines` may be given to every machine, and to one that returns with an empty disk. Only the first of
 // the --join addresses founds the cluster, and only if none of the others is in one already.
 bool should_found(const Machine& machine) {
@@ -155,6 +157,8 @@ class Keeper {
     machine_.disk.start({machine_.work_dir(), machine_.checkpoints.root()});
     tick();
     machine_.loop.run([this] { notice_.give(); });
+    (void)std::signal(SIGTERM, [](int) { has_late_notice = true; });
+    const auto is_disk_needed = [this] { return notice_.is_disk_needed() || has_late_notice; };
     flush_log();
     machine_.groups.end_all();
     catalog_.stop();
@@ -164,7 +168,8 @@ class Keeper {
     discard(machine_.work_dir());
     run_logged([this] { machine_.spent_inputs.drop(machine_.dir(), machine_.blobs); });
     if (founds_after_all_ && machine_.identity.id().empty()) restore_founding(machine_);
-    if (machine_.restarts) restart(machine_.dir(), leased);
+    // A new process would not know of the notice.
+    if (machine_.restarts && !notice_.is_given() && !has_late_notice) restart(machine_.dir(), leased);
     // Nobody will come back for what a leased cluster left outside its folder.
     const bool abandoned = leased && !machine_.config.outlives_lease && !machine_.config.leaves_checkpoints;
     if (!machine_.config.checkpoint_dir.empty()) {
@@ -172,11 +177,11 @@ class Keeper {
       abandoned ? discard(machine_.checkpoints.root())
                 : (void)fs::remove(machine_.checkpoints.root(), not_empty);
     }
-    if (notice_.is_disk_needed()) log_line(undrained_advice);
+    if (is_disk_needed()) log_line(undrained_advice);
     log_line("stopped");
     flush_log();
     if (!refusal_.empty()) fmt::print(stderr, "troth: {}\n", refusal_);
-    ::_exit(!refusal_.empty() ? 1 : notice_.is_disk_needed() ? undrained_status : 0);
+    ::_exit(!refusal_.empty() ? 1 : is_disk_needed() ? undrained_status : 0);
   }
 
  private:

@@ -83,7 +83,8 @@ class LossTest(SshLab):
 
     def test_no_job_is_done_on_the_last_host(self) -> None:
         command = self.start_held()
-        self.config.write_text(f"Host beta\n HostName 127.0.0.1\n Port {self.reserve_port()}\n{self.config.read_text()}")
+        nowhere = f"Host beta\n HostName 127.0.0.1\n Port {self.reserve_port()}\n"
+        self.config.write_text(nowhere + self.config.read_text())
         self.kill_ssh("beta")
         eventually("its folder goes", lambda: len(self.find("tmp/*/machines/this/keeper.json")) == 1)
         self.release()

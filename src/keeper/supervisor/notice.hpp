@@ -16,6 +16,7 @@ class Notice {
   void give();
   void follow_board();
   void tick();
+  [[nodiscard]] bool is_given() const { return given_; }
   // It has had notice, and is stopping without the word that others have all that it had.
   [[nodiscard]] bool is_disk_needed() const { return given_ && !is_drained_; }
 

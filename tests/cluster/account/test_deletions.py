@@ -76,7 +76,7 @@ class AwayTest(PastCase):
     def test_it_can_be_deleted_by_its_name(self) -> None:
         self.finish_and_go_back(is_listed=True)
         self.troth("delete", f"a@{self.digest}")
-        self.troth("delete", "a")
+        self.troth("delete", "--unheard", "a")
         self.troth("up")
         eventually("all has gone", lambda: not self.kept("a"))
 

@@ -58,7 +58,7 @@ class InventoryTest(ChainCase, SetAsideCase):
         self.up(2)
         self.hold_groups()
         last = self.hide("checkpoints/a%*/group")
-        self.assert_refused(LOSS, "forget", "--dir", self.dir, last)
+        self.assert_refused(LOSS, "forget", "--dir", self.dir, "--unheard", last)
         self.troth("cancel", "a")
         self.troth("forget", last)
 
@@ -66,7 +66,7 @@ class InventoryTest(ChainCase, SetAsideCase):
         self.troth("down")
         hidden = {path: path.rename(self.scratch / path.name) for path in list(self.folder("m0").glob(files))}
         self.start_keepers("m0")
-        self.assert_refused(LOSS, "forget", "--dir", self.dir, "m1")
+        self.assert_refused(LOSS, "forget", "--dir", self.dir, "--unheard", "m1")
         self.attempt("down", "--dir", self.dir)
         for path, place in hidden.items():
             place.rename(path)

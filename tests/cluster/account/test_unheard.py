@@ -105,6 +105,15 @@ class WaitTest(UnheardCase):
         self.start_keepers("late")
         self.assert_echoed("a")
 
+    def test_so_it_does_if_that_machine_had_once_been_forgotten(self) -> None:
+        self.up(3)
+        self.add("late")
+        self.troth("ready", "--machines", 4)
+        self.troth("retire", "late")
+        shutil.rmtree(self.folder("late"))
+        self.lose_past(lambda: None)
+        self.start_without_late()
+
     def test_so_does_one_that_reads_another_jobs_result(self) -> None:
         self.up(3)
         self.troth("submit", "--id", "a", "--", PEN_PAL.with_name("stripes"), "write", 2)
@@ -155,7 +164,8 @@ class UnfinishedTest(FoundCase):
         catalogs = [f"{name}/catalog" for name in self.names()]
         self.back_up(*catalogs)
         self.troth("up")
-        self.troth("submit", "--id", "a", "--input", self.file(b"survey"), "--", PEN_PAL, "echo")
+        for job in "Aa":  # which have the same files
+            self.troth("submit", "--id", job, "--input", self.file(b"survey"), "--", PEN_PAL, "echo")
         self.restore(*catalogs)
         self.troth("up")
         names = sorted(file.name for file in self.kept("a"))
@@ -167,5 +177,5 @@ class UnfinishedTest(FoundCase):
         self.troth("delete", "--all")
         self.await_a_release()
         self.assertEqual(sorted(file.name for file in self.kept("a")), names)
-        self.troth("delete", self.await_entry()["name"])
+        self.troth("delete", *(entry["name"] for entry in self.status()["set_aside"]))
         eventually("they go", lambda: not self.kept("a"))

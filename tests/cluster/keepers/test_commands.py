@@ -33,7 +33,7 @@ class ForgetTest(ClusterTest):
         shutil.rmtree(self.folder("m2"))
         backup.rename(self.folder("m2"))
         self.succeed("keeper", "--dir", self.folder("m2"), "--restored", "--detach")
-        self.assert_refused("last copies", "forget", "--dir", self.dir, "m0", "m1")
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", "m0", "m1")
         self.assertIsNone(self.status()["coordinator"])
         self.troth("up")
         self.assertEqual(self.troth("result", job), "hello\n")

@@ -335,7 +335,7 @@ class WriteBackTest(SiteCase):
             self.start_keeper(name)
         eventually("the loss is seen", lambda: "has lost writes" in self.status()["catalog"]["problem"])
         self.troth("forget", "--force", self.site.url)
-        eventually("it is judged", lambda: re.search("may have its result|every copy", json.dumps(self.job(job))))
+        eventually("it is judged", lambda: re.search("its result may be on|every copy", json.dumps(self.job(job))))
         # Its second copy is held up, while a release goes round.
         others = {"m0", "m1", "m2", "m3"} - {late}
         result = next(self.folder(late).glob(f"kept/*/{job}.*"))
@@ -413,7 +413,7 @@ class LastCopyTest(SiteCase):
         self.kill_machines(lost)
         eventually("it is missed", lambda: "lacks a copy" in self.job(job)["note"])
         decay(copies[stays])
-        self.assert_refused("last copies", "forget", "--dir", self.dir, lost)
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", lost)
         decay(copies[stays])  # which mends it
         eventually("a sound copy counts", lambda: self.attempt("forget", "--dir", self.dir, lost)[0] == 0)
         self.assertEqual(self.troth("result", job), "kept\n")

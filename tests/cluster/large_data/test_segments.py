@@ -87,7 +87,7 @@ class CustodyTest(StripedCase):
         spoil(next(path for path in self.kept(segment["hash"]) if self.folder(victim) not in path.parents))
         self.kill_machines(victim)
         eventually("it is down", lambda: self.machine(victim)["state"] == "down")
-        self.assert_refused("last copies", "forget", "--dir", self.dir, victim)
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", victim)
         self.troth("up")
         self.assert_fetched_right()
         eventually("each has two copies", lambda: len(self.kept()) == 2 * (1 + len(segments)))

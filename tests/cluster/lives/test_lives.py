@@ -383,7 +383,7 @@ class EvidenceTest(NightlyCase):
         self.troth("delete", "--all")
         eventually("nothing is left", lambda: not [*self.kept("*"), *self.folder("m0").glob("owners/*")])
 
-    def test_inputs_of_an_unrecorded_job_go_if_a_later_one_of_its_id_was_deleted_while_they_were_away(self) -> None:
+    def test_inputs_of_an_unrecorded_job_go_by_its_name_and_not_with_a_later_one_of_its_id(self) -> None:
         self.up()
         self.troth("down")
         folder = self.folder("m0")
@@ -402,6 +402,7 @@ class EvidenceTest(NightlyCase):
             shutil.copytree(self.scratch / "away" / name, folder / name, dirs_exist_ok=True)
         self.assertTrue(self.kept("nightly"))
         self.troth("up")
+        self.troth("delete", eventually("they are set aside", lambda: self.status()["set_aside"][0]["name"]))
         eventually("they are gone", lambda: not self.kept("nightly"))
 
     def kill_during_a_submission(self) -> pathlib.Path:
@@ -465,9 +466,9 @@ class LastCopyTest(NightlyCase):
         os.rename(self.folder(last) / "kept", self.scratch / "kept")
         self.troth("up")
         self.lose(last)
-        self.assert_refused("last copies", "forget", "--dir", self.dir, last)
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", last)
         self.lose(emptied)
-        self.assert_refused("last copies", "forget", "--dir", self.dir, last)
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", last)
         shutil.rmtree(self.folder(last) / "kept")
         os.rename(self.scratch / "kept", self.folder(last) / "kept")
         self.troth("up")
@@ -482,7 +483,7 @@ class LastCopyTest(NightlyCase):
         self.troth("up")
         eventually("both are found wanting", lambda: "has a copy" in str(self.job("nightly")))
         self.lose(holders[0])
-        self.assert_refused("last copies", "forget", "--dir", self.dir, holders[0])
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", holders[0])
 
     def test_the_last_other_machine_keeps_its_copies_while_its_retirement_waits(self) -> None:
         self.up(2)
@@ -522,7 +523,7 @@ class LastCopyTest(NightlyCase):
         self.troth("down")
         shutil.rmtree(self.folder("m0") / "kept")
         self.succeed("keeper", "--dir", self.folder("m0"), "--detach")
-        self.assert_refused("last copies", "forget", "--dir", self.dir, "m1")
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", "m1")
         self.assertIsNone(self.status()["coordinator"])
 
     def test_forget_does_not_count_a_damaged_copy(self) -> None:
@@ -530,6 +531,6 @@ class LastCopyTest(NightlyCase):
         copies = {copy["machine"]: pathlib.Path(copy["path"]) for copy in self.nightly()["result_copies"]}
         self.kill_machines("m1")
         decay(copies["m0"])
-        self.assert_refused("last copies", "forget", "--dir", self.dir, "m1")
+        self.assert_refused("last copies", "forget", "--dir", self.dir, "--unheard", "m1")
         self.troth("up")
         self.assertEqual(self.troth("result", "nightly"), "hello\n")

@@ -660,8 +660,8 @@ void Repairer::note_answer(const std::string& machine, const Json& answer, std::
   told.knows_revived = told.revived.empty();
   Roster& roster = leadership_.roster;
   if (answer.contains("unlisted")) {
-    for (const auto& [name, address] : answer["unlisted"].items()) {
-      roster.note_unlisted(name, address);
+    for (const auto& [name, seen] : answer["unlisted"].items()) {
+      roster.note_unlisted(name, seen.at("address"), seen.at("boot"));
       if (roster.find(name) == nullptr) told.forgotten.push_back(name);
     }
     told.has_named_unlisted = true;

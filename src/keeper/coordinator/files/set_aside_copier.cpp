@@ -29,13 +29,13 @@ void SetAsideCopier::begin_repairs(const SetAside& entry, const std::vector<Kept
                                         .unrecorded = marked};
     const auto repair = std::make_shared<Repair>(
         Repair{std::make_unique<BlobReplicator>(leadership_, charge), batch.blobs.size()});
-    for (const Blob& blob : batch.blobs) repair_by_hash_[blob.hash] = repair;
+    for (const Blob& blob : batch.blobs) repair_by_name_[kept_name(entry.id, blob)] = repair;
     repairs_.push_back(repair);
   };
   std::map<std::pair<Names, bool>, KeptFile> batches;  // by their holders and kind
   for (const KeptFile& file : files) {
     const Blob& blob = file.blobs.front();
-    if (repair_by_hash_.contains(blob.hash)) continue;
+    if (repair_by_name_.contains(kept_name(entry.id, blob))) continue;
     if (!file.lacking.empty() || missed_.contains(blob.hash) || blob.bytes >= least_overlapped_bytes) {
       begin(file);
       continue;
@@ -48,7 +48,7 @@ void SetAsideCopier::begin_repairs(const SetAside& entry, const std::vector<Kept
   }
   for (const auto& [holders, batch] : batches) begin(batch);
   for (const KeptFile& file : files) {
-    for (const Copy& copy : file.copies) repair_of(file).replicator->hint(copy.machine);
+    for (const Copy& copy : file.copies) repair_of(entry, file).replicator->hint(copy.machine);
   }
 }
 
@@ -58,17 +58,17 @@ void SetAsideCopier::take(const std::vector<SetAside>& entries) {
   for (const SetAside& entry : entries) {
     std::vector<KeptFile> files = entry.kept_files();
     std::erase_if(files, [&](const KeptFile& file) {
-      const auto known = repair_by_hash_.find(*present.insert(file.blobs.front().hash).first);
+      const auto known = repair_by_name_.find(*present.insert(kept_name(entry.id, file.blobs.front())).first);
       return (keeps_marks_ || !lacks_a_copy(file)) &&
-             (known == repair_by_hash_.end() || !known->second->is_in_account);
+             (known == repair_by_name_.end() || !known->second->is_in_account);
     });
     begin_repairs(entry, files);
-    for (const KeptFile& file : files) wanted.insert(file.blobs.front().hash);
+    for (const KeptFile& file : files) wanted.insert(kept_name(entry.id, file.blobs.front()));
   }
   // A batch must not bring back a file that has been deleted.
-  for (const auto& [hash, repair] : repair_by_hash_)
-    repair->is_void = repair->is_void || !present.contains(hash);
-  std::erase_if(repair_by_hash_,
+  for (const auto& [name, repair] : repair_by_name_)
+    repair->is_void = repair->is_void || !present.contains(name);
+  std::erase_if(repair_by_name_,
                 [&](const auto& each) { return each.second->is_void || !wanted.contains(each.first); });
 }
 
@@ -86,7 +86,7 @@ void SetAsideCopier::list_needs(const std::vector<SetAside>& entries, const Name
                 : entry.state == "unlisted" ? Need::Kind::letters
                                             : Need::Kind::set_aside,
                 entry.name, machines_of(file.copies)};
-      Repair& repair = repair_of(file);
+      Repair& repair = repair_of(entry, file);
       if (!entered.emplace(&repair, need.holders).second) continue;
       std::ranges::copy(unheard, std::back_inserter(need.holders));
       repair.is_in_account = true;
@@ -113,7 +113,7 @@ bool SetAsideCopier::advance() {
   }
   advance_some(sound);
   if (sound.size() < repairs_.size())
-    std::erase_if(repair_by_hash_, [](const auto& each) { return each.second->is_void; });
+    std::erase_if(repair_by_name_, [](const auto& each) { return each.second->is_void; });
   return any_secured;
 }
 

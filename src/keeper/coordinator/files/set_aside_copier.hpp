@@ -35,15 +35,15 @@ class SetAsideCopier {
   [[nodiscard]] bool lacks_a_copy(const KeptFile& file) const;
   // For those that have none.
   void begin_repairs(const SetAside& entry, const std::vector<KeptFile>& files);
-  [[nodiscard]] Repair& repair_of(const KeptFile& file) const {
-    return *repair_by_hash_.at(file.blobs.front().hash);
+  [[nodiscard]] Repair& repair_of(const SetAside& entry, const KeptFile& file) const {
+    return *repair_by_name_.at(kept_name(entry.id, file.blobs.front()));
   }
 
   Leadership& leadership_;
   const bool keeps_marks_;
-  std::map<std::string, std::shared_ptr<Repair>> repair_by_hash_;
-  std::vector<std::shared_ptr<Repair>> repairs_;  // the same, each once
-  std::set<std::string> missed_;                  // the hashes of files that have held up a batch
+  std::map<std::string, std::shared_ptr<Repair>> repair_by_name_;  // jobs may share a program or an input
+  std::vector<std::shared_ptr<Repair>> repairs_;                   // the same, each once
+  std::set<std::string> missed_;  // the hashes of files that have held up a batch
 };
 
 }  // namespace troth::keeper

@@ -52,6 +52,7 @@ Roster::Roster(const Host& machine, TreeRoot& tree, Ledger& ledger, const Json& 
   if (saved.contains("dropped")) saved["dropped"].get_to(dropped_);
   if (saved.contains("founders")) saved["founders"].get_to(founders_);
   if (saved.contains("forgotten")) saved["forgotten"].get_to(forgotten_);
+  if (saved.contains("forgotten_boots")) saved["forgotten_boots"].get_to(forgotten_boots_);
   const bool is_new_timeline = !saved.contains("timeline") || saved["timeline"] != ledger.moment().timeline;
   if (!is_new_timeline) saved.at("unheard").get_to(unheard_);
   const Timeout allowance = allowance_for(addresses.size());
@@ -492,8 +493,12 @@ void Roster::note_heard(const std::string& name) {
   on_change_();
 }
 
-void Roster::note_unlisted(const std::string& name, const std::string& address) {
-  if (has_had(name)) return;
+void Roster::note_unlisted(const std::string& name, const std::string& address, const std::string& boot) {
+  // A machine may have come back since it was forgotten.
+  const auto last = forgotten_boots_.find(name);
+  if (entries_.contains(name) ||
+      (has_had(name) && (last == forgotten_boots_.end() || boot.empty() || last->second == boot)))
+    return;
   log_line(fmt::format("{} is listed, since it joined in a past that the catalog has lost", name));
   entries_[name].report.member = {.name = name, .address = address};
   unheard_.insert(name);
@@ -524,11 +529,16 @@ void Roster::forget(const std::string& name) {
   retiring_.erase(name);
   if (departure_.name == name) departure_ = {};
   if (entries_.contains(name)) record_outcome(name, true);
+  if (find(name) != nullptr) forgotten_boots_[name] = find(name)->report.member.boot;
+  std::erase_if(forgotten_boots_, [](const auto& each) { return each.second.empty(); });
   entries_.erase(name);
   unheard_.erase(name);
   suspects_.erase(name);
   std::erase(forgotten_, name);
-  if (forgotten_.size() == remembered_forgotten) forgotten_.erase(forgotten_.begin());
+  if (forgotten_.size() == remembered_forgotten) {
+    forgotten_boots_.erase(forgotten_.front());
+    forgotten_.erase(forgotten_.begin());
+  }
   forgotten_.push_back(name);
   ++version_;
   tree_.publish(board_key(member_prefix, name), nullptr);
@@ -554,10 +564,11 @@ void Roster::save_at_once() {
     addresses[name] = entry.report.member.address;
     budgets[name] = entry.report.member.memory_bytes;
   }
-  const Json members{
-      {"format", format_version}, {"addresses", addresses},  {"budgets", budgets},
-      {"founders", founders_},    {"forgotten", forgotten_}, {"departing", departure_.name},
-      {"dropped", dropped_},      {"unheard", unheard_},     {"timeline", ledger_.moment().timeline}};
+  const Json members{{"format", format_version}, {"addresses", addresses},
+                     {"budgets", budgets},       {"founders", founders_},
+                     {"forgotten", forgotten_},  {"departing", departure_.name},
+                     {"dropped", dropped_},      {"forgotten_boots", forgotten_boots_},
+                     {"unheard", unheard_},      {"timeline", ledger_.moment().timeline}};
   for (const std::string& name : unheard_) addresses.erase(name);
   ledger_.write(members_key, to_text(members), [this, addresses, departing = departure_.name] {
     departure_.saved = !departing.empty() && departing == departure_.name;

@@ -99,8 +99,9 @@ class Roster {
   [[nodiscard]] bool is_closed(const std::string& name) const;
   // Requires: the catalog is being given all that it has shown.
   void note_heard(const std::string& name);
-  // A keeper knows it from another timeline. Unless it has been forgotten, it is listed as down and unheard.
-  void note_unlisted(const std::string& name, const std::string& address);
+  // A keeper knows it from another timeline. Unless that boot was forgotten, it is listed as down and
+  // unheard.
+  void note_unlisted(const std::string& name, const std::string& address, const std::string& boot);
   // Requires: the machine is not up.
   void forget(const std::string& name);
   // Writes the list now, so that the catalog has it before any later write.
@@ -201,8 +202,9 @@ class Roster {
   std::size_t false_alarms_ = 0;
   std::uint64_t ticks_ = 0;
   std::set<std::string> founders_;
-  NamedAddresses dropped_;  // the latest, oldest first
-  Names forgotten_;         // oldest first
+  NamedAddresses dropped_;                              // the latest, oldest first
+  Names forgotten_;                                     // oldest first
+  std::map<std::string, std::string> forgotten_boots_;  // of those that had reported
   struct Retirement {
     Instant until;
     bool lingers = false;
