@@ -25,6 +25,8 @@ The record goes to a node on this host by a descriptor, and to a cluster as an i
 
 **A wrong guess** was to capture everything at the driver's constructor. A node runs `main` from its start, so a prologue that enters a folder, extends a variable or permutes its arguments would then do so twice. Only Troth's own settings, and the folder of `troth link`, are taken at the constructor.
 
+**Another wrong guess** was to repeat only what a prologue reads, and to soften its writes by appending. See [what that broke](../bugs/a-repeated-prologue-changed-files.md). The rule is now that a repeat changes nothing outside the job's own folder.
+
 An input that cannot be sent is replaced by a full pipe, whose reader gets a signal before its read returns. The keeper's own tripwire would have come too late for a get, and a direct run has no keeper.
 
 A count of threads is `main`'s alone. Carrying it would give each of 64 workers 64 threads under a batch script, and OpenBLAS caps it by each machine's cores, which changes bits.

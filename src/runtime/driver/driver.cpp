@@ -16,6 +16,7 @@
 
 #include "base/clock.hpp"
 #include "base/environment.hpp"
+#include "base/terminal_text.hpp"
 #include "launch/driver.hpp"
 #include "launch/launch.hpp"
 #include "runtime/domain/error_ledger.hpp"
@@ -424,7 +425,7 @@ void close_or_exit(bool cancels) {
             "call; have it set a flag instead"
           : the_driver->close(cancels);
   if (untold.empty()) return;
-  fmt::print(stderr, "troth: {}\n", untold);
+  fmt::print(stderr, "troth: {}\n", as_text(untold));
   std::exit(1);  // NOLINT(concurrency-mt-unsafe): the C library goes on with the rest of its handlers
 }
 

@@ -22,6 +22,7 @@ struct ProgramStart {
   InputKind input_kind = InputKind::empty;
   struct stat input {};
   off_t input_place = 0;
+  std::vector<int> descriptors{};  // that it could read, besides the standard ones
 };
 
 struct Prologue {

@@ -1,200 +1,35 @@
+// What takes the place of the C library's functions in a driver's program.
 #include "runtime/driver/prologue_files.hpp"
 
 #include <dirent.h>
-#include <fmt/format.h>
-#include <sys/mman.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <xxhash.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <cstdarg>
+#include <array>
 #include <cstring>
-#include <deque>
-#include <map>
-#include <mutex>
-#include <optional>
 
-#include "base/whole_file.hpp"
+#include "runtime/driver/prologue_opens.hpp"
 #include "runtime/guest/imports.hpp"
 #include "runtime/guest/seeks.hpp"
-#include "runtime/task/process_domain.hpp"
 
 namespace troth::runtime {
 namespace {
 
-using Source = FileCall::Source;
-
-// Of all files together. With the rest of the record, they must fit in an input that each machine copies.
-constexpr std::size_t most_copied_bytes = std::size_t{32} << 20;
-
-struct Log {
-  int descriptor;
-  std::pair<dev_t, ino_t> stand_in;
-  std::string path;
-};
-
-struct Journal {
-  std::mutex mutex;
-  std::vector<FileCall> recorded;
-  std::size_t copied_bytes = 0;
-  std::map<std::pair<std::string, std::string>, std::deque<FileCall>> to_repeat;
-  std::vector<Log> logs;
-  void (*refuse)(const std::string&) = nullptr;  // null in the driver
-};
-
-constinit std::atomic<Journal*> journal{nullptr};  // never destroyed, since another thread may be using it
-
-// Each machine has its own of these.
-bool describes_machine(std::string_view path) {
-  const auto is_below = [path](std::initializer_list<std::string_view> folders) {
-    return std::ranges::any_of(folders, [path](std::string_view each) { return path.starts_with(each); });
-  };
-  return is_below({"/proc/", "/sys/", "/dev/"}) &&
-         !is_below({"/proc/self/fd/", "/dev/fd/", "/dev/shm/", "/dev/tty"});
-}
-
-// One call of the program's. The calls that are made on its behalf are not watched.
-class Watch {
- public:
-  Watch(const char* function, const char* path) : function_(function), path_(path) {
-    if (journal.load(std::memory_order_relaxed) == nullptr || is_inside || path == nullptr) return;
-    // A program may choose between a driver and troth::run.
-    if (ProcessDomain::get() != nullptr) journal.store(nullptr);
-    if (!describes_machine(path)) journal_ = journal.load();
-    is_inside = journal_ != nullptr;
-  }
-  ~Watch() { is_inside = is_inside && journal_ == nullptr; }
-  Watch(const Watch&) = delete;
-  Watch& operator=(const Watch&) = delete;
-
-  // The driver's, in a process that repeats it.
-  [[nodiscard]] std::optional<FileCall> earlier() const {
-    if (journal_ == nullptr) return std::nullopt;
-    const std::lock_guard hold(journal_->mutex);
-    const auto found = journal_->to_repeat.find({function_, path_});
-    if (found == journal_->to_repeat.end() || found->second.empty()) return std::nullopt;
-    FileCall call = std::move(found->second.front());
-    found->second.pop_front();
-    return call;
-  }
-
-  // `describe` fills in the record of a call that has succeeded.
-  template <class Describe>
-  void note(bool has_succeeded, const Describe& describe) const {
-    if (journal_ == nullptr || journal_->refuse != nullptr) return;
-    const int cause = errno;
-    FileCall call{function_, path_, has_succeeded ? 0 : cause};
-    const std::lock_guard hold(journal_->mutex);
-    if (has_succeeded) describe(call, *journal_);
-    journal_->recorded.push_back(std::move(call));
-    errno = cause;
-  }
-
-  void note_log(int descriptor) const {
-    std::error_code removed;
-    const std::lock_guard hold(journal_->mutex);
-    journal_->logs.push_back({descriptor, file_of(descriptor), std::filesystem::absolute(path_, removed)});
-  }
-
-  [[noreturn]] void refuse(std::string_view why) const {
-    journal_->refuse(
-        fmt::format("the program opens '{}' before it makes its driver, and {}; open it later, and pass what "
-                    "tasks need as "
-                    "arguments",
-                    path_, why));
-    std::abort();
-  }
-
- private:
-  static inline thread_local bool is_inside = false;
-  const char* function_;
-  const char* path_;
-  Journal* journal_ = nullptr;
-};
-
-int outcome_of(const FileCall& call) {
-  if (call.error != 0) errno = call.error;
-  return call.error != 0 ? -1 : 0;
-}
-
-// A file's size and time, or the names in a folder.
-std::string stamp_of(const std::string& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0) return "";
-  if (!S_ISDIR(status.st_mode))
-    return fmt::format("{} {}.{}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-  std::uint64_t sum = 0;
-  std::error_code unread;
-  for (std::filesystem::directory_iterator each(path, unread), end; each != end; each.increment(unread)) {
-    const std::string name = each->path().filename();
-    sum += XXH3_64bits(name.data(), name.size());
-  }
-  return std::to_string(sum);
-}
-
-void describe_open(FileCall& call, Journal& all, int descriptor, int flags) {
-  struct stat status {};
-  if (fstat(descriptor, &status) != 0 || (flags & O_PATH) != 0 || (flags & O_TMPFILE) == O_TMPFILE) return;
-  const bool reads = (flags & O_ACCMODE) != O_WRONLY;
-  if (S_ISREG(status.st_mode) && !reads) {
-    call.source = (flags & (O_APPEND | O_TRUNC | O_EXCL)) != 0 ? Source::log : Source::copy;
-    return;
-  }
-  if (S_ISREG(status.st_mode) && all.copied_bytes + status.st_size <= most_copied_bytes) {
-    call.bytes.resize(status.st_size);
-    if (pread(descriptor, call.bytes.data(), call.bytes.size(), 0) == status.st_size) {
-      all.copied_bytes += call.bytes.size();
-      call.source = Source::copy;
-      return;
-    }
-  }
-  if (S_ISREG(status.st_mode) || (flags & O_DIRECTORY) != 0) {
-    std::error_code unnamed;
-    call.source = Source::in_place;
-    call.bytes = std::filesystem::read_symlink(path_of(descriptor), unnamed);
-    call.stamp = stamp_of(path_of(descriptor));
-  } else if (reads && (S_ISFIFO(status.st_mode) || isatty(descriptor) != 0)) {
-    call.source = Source::none;
-  }
-}
-
-// `open(path, dropped_flags)` returns what the program is to get, or `failure`.
-template <class Opened, class Open, class DescriptorOf>
-Opened open_as_driver(const char* path, int flags, Opened failure, const Open& open,
-                      const DescriptorOf& descriptor_of) {
-  const Watch watch("open", path);
-  const std::optional<FileCall> call = watch.earlier();
-  if (!call || (call->error == 0 && call->source == Source::own)) {
-    Opened opened = open(path, 0);
-    watch.note(opened != failure,
-               [&](FileCall& made, Journal& all) { describe_open(made, all, descriptor_of(opened), flags); });
-    return opened;
-  }
-  if (outcome_of(*call) != 0) return failure;
-  constexpr int of_new_files = O_TRUNC | O_EXCL | O_NOFOLLOW | O_DIRECT;
-  if (call->source == Source::none) watch.refuse("only one process can read a pipe or a terminal");
-  if (call->source == Source::in_place) {
-    if (stamp_of(call->bytes) == call->stamp) return open(call->bytes.c_str(), of_new_files);
-    watch.refuse(
-        fmt::format("a process that runs tasks does not find {} as it was then (folders, and files "
-                    "beyond {} MiB in all, are not sent)",
-                    call->bytes, most_copied_bytes >> 20));
-  }
-  const int copy = memfd_create("prologue", MFD_CLOEXEC);
-  const bool is_whole = write(copy, call->bytes.data(), call->bytes.size()) == std::ssize(call->bytes);
-  Opened opened = is_whole ? open(path_of(copy).c_str(), of_new_files) : failure;
-  if (opened == failure) watch.refuse("a process that runs tasks cannot make its copy");
-  if (call->source == Source::log) watch.note_log(descriptor_of(opened));
-  close(copy);
-  return opened;
-}
+using Filter = int (*)(const dirent*);
+using Order = int (*)(const dirent**, const dirent**);
 
 // The C library's own functions. A program that is wholly static loses them, and calls the kernel.
 int (*library_openat)(int, const char*, int, ...) = nullptr;
 std::FILE* (*library_fopen)(const char*, const char*) = nullptr;
 std::FILE* (*library_freopen)(const char*, const char*, std::FILE*) = nullptr;
 DIR* (*library_opendir)(const char*) = nullptr;
+dirent* (*library_readdir)(DIR*) = nullptr;
+int (*library_scandir)(const char*, dirent***, Filter, Order) = nullptr;
+int (*library_faccessat)(int, const char*, int, int) = nullptr;
+int (*library_system)(const char*) = nullptr;
 
 int open_file(int folder, const char* path, int flags, mode_t mode) {
   const auto open = [&](const char* name, int dropped) {
@@ -202,45 +37,90 @@ int open_file(int folder, const char* path, int flags, mode_t mode) {
     return library_openat != nullptr ? library_openat(folder, name, with, mode)
                                      : static_cast<int>(syscall(SYS_openat, folder, name, with, mode));
   };
-  return open_as_driver(path, flags, -1, open, std::identity());
+  return open_as_driver(folder, path, flags, library_readdir != nullptr, std::cref(open));
 }
 
 // On x86-64 the mode of a variadic call is where a plain one has it.
 int open_here(const char* path, int flags, mode_t mode) { return open_file(AT_FDCWD, path, flags, mode); }
 int open_with_no_mode(const char* path, int flags) { return open_here(path, flags, 0); }
+int create_here(const char* path, mode_t mode) { return open_here(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
 
 // With a `stream`, it is freopen().
 std::FILE* open_stream(const char* path, const char* mode, std::FILE* stream) {
   const std::string_view letters = std::string_view(mode).substr(0, std::string_view(mode).find(','));
   const bool is_both = letters.find('+') != std::string_view::npos;
-  const int flags = (is_both        ? O_RDWR
-                     : *mode == 'r' ? O_RDONLY
-                                    : O_WRONLY) |
-                    (*mode == 'w' ? O_TRUNC : 0) | (*mode == 'a' ? O_APPEND : 0);
+  const int access = *mode == 'r' ? O_RDONLY : O_WRONLY;
+  const int flags =
+      (is_both ? O_RDWR : access) | (*mode == 'w' ? O_TRUNC : 0) | (*mode == 'a' ? O_APPEND : 0);
+  std::FILE* opened = nullptr;
   const auto open = [&](const char* name, int dropped) {
     std::string other = mode;
     if (dropped != 0 && letters.find('x') != std::string_view::npos) other.erase(letters.find('x'), 1);
-    return stream != nullptr ? library_freopen(name, other.c_str(), stream)
-                             : library_fopen(name, other.c_str());
+    opened =
+        stream != nullptr ? library_freopen(name, other.c_str(), stream) : library_fopen(name, other.c_str());
+    return opened != nullptr ? fileno(opened) : -1;
   };
-  return open_as_driver<std::FILE*>(path, flags, nullptr, open, fileno);
+  open_as_driver(AT_FDCWD, path, flags, false, std::cref(open));
+  return opened;
 }
 
 std::FILE* open_new_stream(const char* path, const char* mode) { return open_stream(path, mode, nullptr); }
 
+template <bool RepeatsListing>
 DIR* open_folder(const char* path) {
-  const auto open = [](const char* name, int) { return library_opendir(name); };
-  return open_as_driver<DIR*>(path, O_RDONLY | O_DIRECTORY, nullptr, open, dirfd);
+  DIR* opened = nullptr;
+  const auto open = [&](const char* name, int /*dropped*/) {
+    return (opened = library_opendir(name)) != nullptr ? dirfd(opened) : -1;
+  };
+  open_as_driver(AT_FDCWD, path, O_RDONLY | O_DIRECTORY, RepeatsListing, std::cref(open));
+  return opened;
+}
+
+// As it was opened, if that was watched.
+std::optional<std::string> path_of_folder(DIR* folder) {
+  PrologueJournal* const journal = PrologueJournal::current.load();
+  if (journal == nullptr || WatchedCall("", "").journal() == nullptr) return std::nullopt;
+  const std::pair file = file_of(dirfd(folder));
+  const std::lock_guard hold(journal->mutex);
+  const auto found = journal->folders.find(dirfd(folder));
+  if (found == journal->folders.end() || found->second.second != file) return std::nullopt;
+  return found->second.first;
+}
+
+dirent* read_folder(DIR* folder) {
+  const std::optional<std::string> path = path_of_folder(folder);
+  const WatchedCall watch("readdir", path ? path->c_str() : nullptr);
+  if (const std::optional<FileCall> call = watch.earlier()) {
+    static auto* const entries = new std::map<DIR*, dirent>;
+    const std::lock_guard hold(watch.journal()->mutex);
+    dirent& entry = (*entries)[folder];
+    call->bytes.copy(reinterpret_cast<char*>(&entry), sizeof entry);
+    return call->bytes.empty() ? nullptr : &entry;
+  }
+  dirent* const entry = library_readdir(folder);
+  watch.note(true, [entry](FileCall& made) {
+    if (entry != nullptr) made.bytes.assign(reinterpret_cast<const char*>(entry), entry->d_reclen);
+  });
+  return entry;
+}
+
+int scan_folder(const char* path, dirent*** entries, Filter filter, Order order) {
+  if (PrologueJournal::current.load() == nullptr) return library_scandir(path, entries, filter, order);
+  DIR* const folder = open_folder<false>(path);
+  if (folder == nullptr) return -1;
+  const int count = library_scandir(path_of(dirfd(folder)).c_str(), entries, filter, order);
+  closedir(folder);
+  return count;
 }
 
 int look_at(int folder, const char* path, struct stat* status, int flags) {
-  const Watch watch(flags == 0 ? "stat" : "lstat", (flags & AT_EMPTY_PATH) != 0 ? nullptr : path);
+  const WatchedCall watch(flags == 0 ? "stat" : "lstat", (flags & AT_EMPTY_PATH) != 0 ? nullptr : path);
   if (const std::optional<FileCall> call = watch.earlier()) {
     call->bytes.copy(reinterpret_cast<char*>(status), sizeof *status);
     return outcome_of(*call);
   }
   const auto outcome = static_cast<int>(syscall(SYS_newfstatat, folder, path, status, flags));
-  watch.note(outcome == 0, [&](FileCall& made, Journal&) {
+  watch.note(outcome == 0, [status](FileCall& made) {
     made.bytes.assign(reinterpret_cast<const char*>(status), sizeof *status);
   });
   return outcome;
@@ -257,21 +137,68 @@ int look_with_version(int /*version*/, const char* path, struct stat* status) {
   return look_here<Flags>(path, status);
 }
 
-// For a call that only succeeds or fails. What it removes was the driver's to remove.
-template <long Number>
-int try_path(const char* path, unsigned mode) {
-  static constexpr std::array<char, 2> function{Number, 0};
-  const Watch watch(function.data(), path);
+int ask_rights(int folder, const char* path, int rights, int flags) {
+  const WatchedCall watch("access", path);
+  if (const std::optional<FileCall> call = watch.earlier()) return outcome_of(*call);
+  const int outcome = flags != 0 ? library_faccessat(folder, path, rights, flags)
+                                 : static_cast<int>(syscall(SYS_faccessat, folder, path, rights));
+  watch.note(outcome == 0);
+  return outcome;
+}
+
+int ask_rights_here(const char* path, int rights) { return ask_rights(AT_FDCWD, path, rights, 0); }
+
+int enter_folder(const char* path) {
+  const WatchedCall watch("chdir", path);
   const std::optional<FileCall> call = watch.earlier();
-  if (call && (call->error != 0 || Number == SYS_unlink)) return outcome_of(*call);
-  const auto outcome = static_cast<int>(syscall(Number, path, mode));
-  watch.note(outcome == 0, [](FileCall&, Journal&) {});
+  if (call && outcome_of(*call) != 0) return -1;
+  if (call) mkdir(watch.own_path(AT_FDCWD, path).c_str(), S_IRWXU);
+  const auto outcome = static_cast<int>(syscall(SYS_chdir, path));
+  if (!call) watch.note(outcome == 0);
   return call ? 0 : outcome;
 }
 
+// A system call that changes the files which its arguments at `Paths` name. `HasFolders` says that a folder's
+// descriptor precedes each. Integers and addresses are passed alike, and the kernel ignores the rest.
+template <long Number, bool HasFolders, std::size_t... Paths>
+int change(long first, long second, long third, long fourth, long fifth) {
+  const std::array words{first, second, third, fourth, fifth};
+  const auto path_at = [&](std::size_t at) {
+    return reinterpret_cast<const char*>(words.at(at));
+  };  // NOLINT(*-to-ptr)
+  static constexpr std::array<char, 3> function{'a' + Number / 26, 'a' + Number % 26, 0};
+  const WatchedCall watch(function.data(), path_at(std::array{Paths...}.front()));
+  const std::optional<FileCall> call = watch.earlier();
+  const auto is_own = [&](std::size_t at) {
+    return !watch.own_path(HasFolders ? static_cast<int>(words.at(at - 1)) : AT_FDCWD, path_at(at)).empty();
+  };
+  // Another machine may lack a folder, and making one harms nothing.
+  const bool makes_folder = Number == SYS_mkdir || Number == SYS_mkdirat;
+  if (call && !(is_own(Paths) && ...) && !(makes_folder && !watch.journal()->own_folder.empty()))
+    return outcome_of(*call);
+  const auto outcome = static_cast<int>(syscall(Number, first, second, third, fourth, fifth));
+  if (!call) watch.note(outcome == 0);
+  return call ? outcome_of(*call) : outcome;
+}
+
 int remove_path(const char* path) {
-  const int outcome = try_path<SYS_unlink>(path, 0);
-  return outcome != 0 && errno == EISDIR ? rmdir(path) : outcome;
+  const auto word = reinterpret_cast<long>(path);
+  const int outcome = change<SYS_unlink, false, 0>(word, 0, 0, 0, 0);
+  return outcome != 0 && errno == EISDIR ? change<SYS_rmdir, false, 0>(word, 0, 0, 0, 0) : outcome;
+}
+
+int make_pipe(const char* path, mode_t mode) {
+  return change<SYS_mknod, false, 0>(reinterpret_cast<long>(path), mode | S_IFIFO, 0, 0, 0);
+}
+
+// On a cluster it may make files that tasks need in the job's own folder.
+int run_shell(const char* command) {
+  const WatchedCall watch("system", command);
+  const std::optional<FileCall> call = watch.earlier();
+  if (call && watch.own_path(AT_FDCWD, "any").empty()) return std::stoi(call->bytes);
+  const int status = library_system(command);
+  if (!call) watch.note(true, [status](FileCall& made) { made.bytes = std::to_string(status); });
+  return call ? std::stoi(call->bytes) : status;
 }
 
 struct Replacement {
@@ -279,6 +206,7 @@ struct Replacement {
   void* replacement;
   void* own =
       nullptr;  // in a program that is wholly static, if the C library does not reach it through another
+  void* kept = nullptr;  // the variable for the C library's
 };
 
 template <class Function>
@@ -289,25 +217,43 @@ void* address(Function* function) {
 auto replacements() {
   return std::to_array<Replacement>({
       {"open", address(open_here), address(open)},
-      {"openat", address(open_file), address(openat)},
+      {"openat", address(open_file), address(openat), &library_openat},
       {"__open_2", address(open_with_no_mode)},
-      {"fopen", address(open_new_stream)},
-      {"freopen", address(open_stream)},
-      {"opendir", address(open_folder)},
+      {"creat", address(create_here), address(creat)},
+      {"fopen", address(open_new_stream), nullptr, &library_fopen},
+      {"freopen", address(open_stream), nullptr, &library_freopen},
+      {"opendir", address(open_folder<true>), nullptr, &library_opendir},
+      {"readdir", address(read_folder), nullptr, &library_readdir},
+      {"scandir", address(scan_folder), nullptr, &library_scandir},
       {"stat", address(look_here<0>), address(stat)},
       {"lstat", address(look_here<AT_SYMLINK_NOFOLLOW>), address(lstat)},
       {"fstatat", address(look_at)},
       {"__xstat", address(look_with_version<0>)},
       {"__lxstat", address(look_with_version<AT_SYMLINK_NOFOLLOW>)},
-      {"access", address(try_path<SYS_access>), address(access)},
-      {"chdir", address(try_path<SYS_chdir>), address(chdir)},
-      {"mkdir", address(try_path<SYS_mkdir>), address(mkdir)},
-      {"unlink", address(try_path<SYS_unlink>), address(unlink)},
+      {"access", address(ask_rights_here), address(access)},
+      {"faccessat", address(ask_rights), nullptr, &library_faccessat},
+      {"chdir", address(enter_folder), address(chdir)},
+      {"system", address(run_shell), nullptr, &library_system},
       {"remove", address(remove_path)},
+      {"mkfifo", address(make_pipe), address(mkfifo)},
+      {"mkdir", address(change<SYS_mkdir, false, 0>), address(mkdir)},
+      {"mkdirat", address(change<SYS_mkdirat, true, 1>), address(mkdirat)},
+      {"rmdir", address(change<SYS_rmdir, false, 0>), address(rmdir)},
+      {"unlink", address(change<SYS_unlink, false, 0>), address(unlink)},
+      {"unlinkat", address(change<SYS_unlinkat, true, 1>), address(unlinkat)},
+      {"truncate", address(change<SYS_truncate, false, 0>), address(truncate)},
+      {"chmod", address(change<SYS_chmod, false, 0>), address(chmod)},
+      {"rename", address(change<SYS_rename, false, 0, 1>), address(rename)},
+      {"renameat", address(change<SYS_renameat, true, 1, 3>), address(renameat)},
+      {"renameat2", address(change<SYS_renameat2, true, 1, 3>)},
+      {"link", address(change<SYS_link, false, 1, 0>), address(link)},
+      {"linkat", address(change<SYS_linkat, true, 3, 1>), address(linkat)},
+      {"symlink", address(change<SYS_symlink, false, 1>), address(symlink)},
+      {"symlinkat", address(change<SYS_symlinkat, true, 2>), address(symlinkat)},
   });
 }
 
-void begin_journal(Journal* made) {
+void begin_journal(PrologueJournal* made) {
   if (is_wholly_static()) {
     for (const Replacement& each : replacements()) {
       if (each.own != nullptr) overwrite_function(each.own, each.replacement);
@@ -317,23 +263,22 @@ void begin_journal(Journal* made) {
     static const auto all = replacements();
     std::string name(full_name);
     if (const std::size_t at = name.find("64"); at != std::string::npos) name.erase(at, 2);
-    if (name == "openat") library_openat = reinterpret_cast<decltype(library_openat)>(function);
-    if (name == "fopen") library_fopen = reinterpret_cast<decltype(library_fopen)>(function);
-    if (name == "freopen") library_freopen = reinterpret_cast<decltype(library_freopen)>(function);
-    if (name == "opendir") library_opendir = reinterpret_cast<decltype(library_opendir)>(function);
     const auto* const found = std::ranges::find(all, name, &Replacement::name);
-    return found != all.end() ? found->replacement : nullptr;
+    if (found == all.end()) return nullptr;
+    if (found->kept != nullptr) std::memcpy(found->kept, &function, sizeof function);
+    return found->replacement;
   });
-  journal.store(made);
+  PrologueJournal::current.store(made);
 }
 
 }  // namespace
 
-void record_file_calls() { begin_journal(new Journal); }
+void record_file_calls() { begin_journal(new PrologueJournal); }
 
-void repeat_file_calls(std::vector<FileCall> calls, void (*refuse)(const std::string&)) {
-  auto* const made = new Journal;
+void repeat_file_calls(std::vector<FileCall> calls, bool is_on_cluster, Refuse refuse) {
+  auto* const made = new PrologueJournal;
   made->refuse = refuse;
+  if (is_on_cluster) made->own_folder = std::filesystem::current_path();
   for (FileCall& call : calls) {
     std::deque<FileCall>& alike = made->to_repeat[{call.function, call.path}];
     alike.push_back(std::move(call));
@@ -342,18 +287,18 @@ void repeat_file_calls(std::vector<FileCall> calls, void (*refuse)(const std::st
 }
 
 std::vector<FileCall> end_file_calls() {
-  static Journal* const ended = journal.exchange(nullptr);
+  static PrologueJournal* const ended = PrologueJournal::current.exchange(nullptr);
   if (ended == nullptr) return {};
   const std::lock_guard hold(ended->mutex);
-  ended->to_repeat.clear();
-  if (!ended->logs.empty()) (void)std::fflush(nullptr);
-  for (const auto& [descriptor, stand_in, path] : ended->logs) {
-    const int file =
-        file_of(descriptor) == stand_in ? open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC) : -1;
-    if (file >= 0) copy_over(file, descriptor);
-    close(file);
+  if (ended->refuse == nullptr) {
+    locate_written_files(*ended);
+  } else {
+    require_same_reads(*ended);
+    take_written_files(*ended);
   }
-  return std::exchange(ended->recorded, {});
+  ended->to_repeat.clear();
+  ended->written.clear();
+  return std::exchange(ended->made, {});
 }
 
 }  // namespace troth::runtime

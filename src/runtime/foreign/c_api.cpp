@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 
+#include "base/terminal_text.hpp"
 #include "runtime/domain/domain.hpp"
 #include "runtime/foreign/described.hpp"
 #include "runtime/foreign/handles.hpp"
@@ -244,7 +245,7 @@ int troth_register_bridged(const char* name, troth_function* function, int argum
 
 void troth_stop_outside_task() {
   if (running != nullptr) return;
-  fmt::print(stderr, "troth: {}\n", latest_error);
+  fmt::print(stderr, "troth: {}\n", as_text(latest_error));
   std::exit(1);  // NOLINT(concurrency-mt-unsafe)
 }
 

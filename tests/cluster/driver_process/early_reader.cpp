@@ -1,6 +1,7 @@
 // early_reader STEP... does each step before it makes its driver, and then the shell's command in AFTERWARDS.
 // It prints what the steps have found, as main() has it and as a task does.
-#include <sched.h>
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,6 +19,9 @@ std::string& found() {
   static std::string text;
   return text;
 }
+int table_descriptor = -1;
+char* mapped_table = nullptr;
+
 std::string tell() { return found(); }
 std::string threads() { return std::getenv("OMP_NUM_THREADS"); }
 std::string as_text(const troth::buffer<char>& bytes) { return {bytes.begin(), bytes.end()}; }
@@ -30,8 +34,49 @@ std::string first_word(std::istream&& stream) {
   return word;
 }
 
+std::string read_word(const std::string& name) { return first_word(std::ifstream(name)); }
+
+// The second half first, and the last byte through the mapping.
+bool fill_table() {
+  mapped_table[4] = 'E';
+  return pwrite(table_descriptor, "CD", 2, 2) == 2 && pwrite(table_descriptor, "AB", 2, 0) == 2;
+}
+
+// Returns false for any other verb.
+bool change(const std::string& verb, const std::string& name) {
+  if (verb == "rotate") {
+    std::filesystem::rename(name, name + ".old");
+  } else if (verb == "clear") {
+    std::filesystem::remove_all(name);
+    std::filesystem::create_directory(name);
+  } else if (verb == "point") {
+    std::filesystem::remove(name);
+    std::filesystem::create_symlink("out", name);
+  } else if (verb == "empty") {
+    std::filesystem::resize_file(name, 0);
+  } else if (verb == "shell") {
+    return std::system(name.c_str()) == 0;
+  } else if (verb == "pipe") {
+    return pclose(popen(name.c_str(), "r")) == 0;
+  } else if (verb == "make") {
+    std::fstream(name, std::ios::in | std::ios::out | std::ios::trunc) << "made";
+  } else if (verb == "table") {
+    table_descriptor = open(name.c_str(), O_RDWR | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR);
+    if (ftruncate(table_descriptor, 5) != 0) return false;
+    mapped_table =
+        static_cast<char*>(mmap(nullptr, 5, PROT_READ | PROT_WRITE, MAP_SHARED, table_descriptor, 0));
+  } else {
+    return false;
+  }
+  return true;
+}
+
 std::string take(const std::string& verb, const std::string& name, const char* program) {
+  if (change(verb, name)) return verb;
   if (verb == "name") return program;
+  if (verb == "absolute") return read_word(std::filesystem::absolute(name));
+  if (char byte = '?'; verb == "inherited")
+    return read(std::stoi(name), &byte, 1) > 0 ? std::string(1, byte) : "";
   if (verb == "read") return first_word(std::ifstream(name));
   if (verb == "input") return first_word(std::move(std::cin));
   if (verb == "exists") return std::filesystem::exists(name) ? "yes" : "no";
@@ -67,6 +112,8 @@ int main(int argc, char** argv) try {
   for (const auto& [verb, name] : steps) {
     if (verb == "rest") std::cout << cluster.call<rest>().get() << '\n';
     if (verb == "threads") std::cout << cluster.call<threads>().get() << '\n';
+    if (verb == "make") std::cout << cluster.call<read_word>(name).get() << '\n';
+    if (verb == "table" && !cluster.call<fill_table>().get()) return 2;
     if (verb == "emit") cluster.call<emit>(name);
     if (verb != "abandon") continue;
     while (!std::filesystem::exists(first_folder / "field")) usleep(5000);

@@ -82,11 +82,7 @@ void read_beside_a_memo(troth::driver& cluster) {
   const remote<troth::memo> table = cluster.call<new_table>();
   const remote<long> value = cluster.call<choose>(table, 20, 10);
   say(value.get());
-  remote<std::vector<char>> ballast;  // which makes each final cut take a while
-  for (int turn = 0; !std::filesystem::exists(here("release")); ++turn) {
-    if (turn % 200 == 0) ballast = cluster.call<block>(turn);
-    value.get();
-  }
+  while (!std::filesystem::exists(here("release"))) value.get();
   say(cluster.call<choose>(table, 60, 30).get());
 }
 

@@ -4,6 +4,7 @@ import os
 import resource
 import signal
 import subprocess
+import time
 from typing import Any
 
 from harness import BIN, PATIENCE_SECONDS, ClusterTest, eventually
@@ -73,14 +74,22 @@ class LogTest(PaceTest):
 
 class PauseTest(PaceTest):
     def test_holds_leave_a_memo_open(self) -> None:
-        self.up(2)
-        self.begin("memo")
+        self.up(1)
+        self.begin("memo", TROTH_SUBMIT="--machines 1", TROTH_CHECKPOINT_MS="50")
         self.expect(184756)
         job = self.own_job()["id"]
-        for _ in range(4):
-            self.await_checkpoint(job)
-            self.troth("hold", job)
-            self.troth("resume", job)
+        self.up(2)
+        self.await_checkpoint(job, 2)
+        # The final cut waits, with the job paused, until this keeper has its copy of the one before.
+        partner = self.machine("m1")["keeper_pid"]
+        os.kill(partner, signal.SIGSTOP)
+        time.sleep(0.3)
+        hold = self.start("hold", "--dir", self.dir, job)
+        time.sleep(0.8)
+        os.kill(partner, signal.SIGCONT)
+        hold.communicate(timeout=PATIENCE_SECONDS)
+        self.assertEqual(self.job(job)["state"], "held")
+        self.troth("resume", job)
         self.release()
         self.end(184756, 118264581564861424)
 
@@ -95,7 +104,6 @@ class PauseTest(PaceTest):
         eventually("the urgent job runs", lambda: self.job(urgent).get("checkpoints", 0) > 0)
         (self.scratch / "go").mkdir()
         eventually("the driver calls", lambda: not self.job(job)["idle"])
-        for _ in range(3):
-            self.await_checkpoint(urgent)
+        time.sleep(4)  # for which the call has waited when the job starts
         self.troth("cancel", urgent)
         self.end(2, 42)

@@ -67,15 +67,44 @@ class PrologueTest(ProcessTest):
                               {**place, "AFTERWARDS": "echo late | tee settings optional old log >case/settings"})
             self.assertEqual([(self.scratch / name).read_text() for name in ("old", "log")], ["late\n"] * 2)
 
+    def test_what_main_has_changed_is_not_changed_again(self) -> None:
+        host, cluster = self.places()
+        for place, entry in (host, "."), (cluster, "."), ({"TROTH_CLUSTER": str(self.dir)}, self.scratch):
+            for name in "results", "out/old", "emptied":
+                self.write(name, "old")
+            self.write("runs", "")
+            steps = [f"enter:{entry}", "rotate:results", "clear:out", "point:latest", "empty:emptied",
+                     "shell:printf x >>runs", "make:made"]
+            ended = self.ended([READER, *steps], {**place, "AFTERWARDS": "printf new | tee results out/old >emptied"})
+            self.assertEqual(ended.stdout, "0 rotate clear point empty shell make \n" * 2 + "made\n")
+            names = ("results", "out/old", "emptied", "results.old", "runs", "made")
+            self.assertEqual([(self.scratch / name).read_text() for name in names],
+                             ["new", "new", "new", "old", "x", "made"], (place, entry))
+
+    def test_tasks_write_to_a_file_that_main_has_opened_and_mapped(self) -> None:
+        for place in self.places():
+            self.ended([READER, f"table:{self.scratch}/table"], place)
+            self.assertEqual((self.scratch / "table").read_text(), "ABCDE")
+
+    def test_a_file_that_tasks_would_not_find_by_its_name_is_refused(self) -> None:
+        self.write("settings", "seven")
+        host, cluster = self.places()
+        self.assert_found("seven", [READER, "absolute:settings"], host)
+        self.assertIn("has not asked for it", self.ended([READER, "absolute:settings"], cluster, 1).stderr)
+
     def test_what_is_not_sent_must_be_as_main_found_it(self) -> None:
         self.write("folder/one", "")
         for place in self.places():
             os.truncate(self.write("large", "mesh "), 40 << 20)
             self.assert_found("mesh 1", [READER, "read:large", "list:folder"], place)
-            for step, change in ("read:large", "echo >>large"), ("list:folder", "touch folder/two"):
-                errors = self.ended([READER, step], {**place, "AFTERWARDS": change}, 1).stderr
-                self.assertIn(f"opens '{step[5:]}' before it makes its driver", errors)
+            errors = self.ended([READER, "read:large"], {**place, "AFTERWARDS": "echo >>large"}, 1).stderr
+            self.assertIn("opens 'large' before it makes its driver", errors)
+            self.assert_found("1", [READER, "list:folder"], {**place, "AFTERWARDS": "touch folder/two"})
             (self.scratch / "folder/two").unlink()
+            for number in 3, 4, 7:
+                errors = self.ended(["bash", "-c", f"{READER} inherited:{number} {number}<large"], place, 1).stderr
+                self.assertIn("a descriptor that it has inherited", errors)
+                self.assert_found("unread", ["bash", "-c", f"{READER} word:unread {number}<large"], place)
             errors = self.ended(["bash", "-c", f"{READER} read:<(echo piped)"], place, 1).stderr
             self.assertIn("only one process can read a pipe", errors)
 
@@ -196,8 +225,11 @@ class DriveTest(ProcessTest):
 
     def test_no_variable_stays_in_the_folder(self) -> None:
         secret = os.urandom(16).hex()
-        self.ended([*DRIVE, "--dir", self.dir, "--", READER], {"SECRET": secret})
-        self.assertEqual(files_with(secret, self.dir), [])
+        for machines in "1", "3":
+            folder = self.scratch / machines
+            self.ended([*DRIVE[:3], machines, *DRIVE[4:], "--dir", folder, "--", TESTS / "clerk"], {"SECRET": secret},
+                       input="fib any 5\n")
+            self.assertEqual(files_with(secret, folder), [])
 
     def test_copies_are_marked_for_removal_only_once_their_files_are_delivered(self) -> None:
         self.ended([*DRIVE, "--", READER, "emit:field"], {})
