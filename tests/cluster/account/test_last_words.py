@@ -1,7 +1,9 @@
 """What a keeper says as it leaves, and what it must have handed over by then."""
 
 import shutil
+import signal
 import subprocess
+from collections.abc import Callable
 
 from account.test_pasts import PastCase
 from giving_way.test_giving_way import LONG_GRACE
@@ -52,6 +54,33 @@ class StatusTest(LastWordCase):
         self.run_keepers("m0", "m1", "m2")
         self.kill_machines("m1", "m2")
         self.assertEqual(self.last_words("m0"), {NEEDED})
+
+    def status_after_late_notice(self, stop: Callable[[], object]) -> int:
+        """The signal comes while the keeper clears its work folder, which is among the last things that it does."""
+        clutter = self.folder("m1") / "work/clutter"
+        clutter.mkdir(parents=True)
+        for number in range(30_000):
+            (clutter / str(number)).mkdir()
+        filled = clutter.stat().st_mtime_ns
+        stop()
+        while clutter.stat().st_mtime_ns == filled:
+            self.assertIsNone(self.keepers["m1"].poll())
+        self.keepers["m1"].terminate()
+        return self.keepers["m1"].wait(PATIENCE_SECONDS)
+
+    def test_nor_is_one_that_was_stopping_already(self) -> None:
+        self.up(2, *LONG_GRACE)
+        self.run_keepers("m0", "m1")
+        self.assertEqual(self.status_after_late_notice(lambda: self.keepers["m1"].send_signal(signal.SIGINT)), 3)
+
+    def test_new_credentials_do_not_wipe_a_notice(self) -> None:
+        def rekey() -> None:
+            self.addCleanup(self.enterContext(self.start("rekey", "--dir", self.dir, "--to", addresses)).kill)
+
+        self.up(2, *LONG_GRACE)
+        self.run_keepers("m0", "m1")
+        addresses = ",".join(machine["address"] for machine in self.status()["machines"])
+        self.assertEqual(self.status_after_late_notice(rekey), 3)
 
 
 class UncountedCopyTest(PastCase):
