@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <numeric>
 
+#include "launch/copies.hpp"
+#include "runtime/checkpoint/compaction.hpp"
 #include "runtime/checkpoint/in_parallel.hpp"
 #include "runtime/store/block_store.hpp"
 
@@ -106,15 +109,53 @@ void Saver::forget_dropped_files(ThreadContext& context) const {
   BlockStore(context).forget_saved_unless([this](std::uint32_t id) { return archive_.files.contains(id); });
 }
 
+void Saver::clear_marks() {
+  for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
+}
+
+// Its partners' parts are taken to be like its own.
+void Saver::make_room(std::size_t threads) {
+  const Disk& disk = *domain_.attempt.disk;
+  if (archive_.files.empty() || disk.is_in_memory()) return;
+  const std::size_t copies =
+      domain_.alone() ? 1 : 1 + launch::partners_wanted(domain_.attempt.topology.domains());
+  const std::uint64_t free_bytes = disk.room() / copies;
+  std::uint64_t old_bytes = 0;
+  for (const auto& [id, file] : archive_.files) old_bytes += file.bytes;
+  const std::uint64_t most_new_bytes = std::max<std::uint64_t>(old_bytes, domain_.budget.firm());
+  if (old_bytes + most_new_bytes <= (free_bytes + old_bytes) / 2) return;
+
+  clear_marks();
+  std::vector<Survey> surveys(threads);
+  on_threads(threads, [&](std::size_t share) {
+    surveys[share] = survey_cells(domain_, archive_, scan_.epoch, share, threads);
+  });
+  std::uint64_t new_bytes = 0;
+  for (const Survey& survey : surveys) new_bytes += survey.new_bytes;
+  std::vector<FileUse> files;
+  for (const auto& [id, file] : archive_.files) {
+    std::uint64_t kept = 0;
+    for (Survey& survey : surveys) kept += survey.kept_bytes[id];
+    std::uint32_t records = 0;
+    for (const std::uint8_t marks : file.live) records += static_cast<std::uint32_t>(std::popcount(marks));
+    // The sizes of small records are only estimated.
+    const bool is_whole = file.is_spill() || records == file.records;
+    files.push_back({id, file.bytes, is_whole ? file.bytes : std::min<std::uint64_t>(kept, file.bytes)});
+  }
+  for (const std::uint32_t id : choose_rewrites(std::move(files), new_bytes, free_bytes))
+    archive_.files.erase(id);
+}
+
 bool Saver::scan() {
   if (Disk& disk = *domain_.attempt.disk; disk.is_in_memory())
     std::erase_if(archive_.files, [&](const auto& entry) { return has_given_way(disk, entry.second); });
-  for (auto& [id, file] : archive_.files) std::ranges::fill(file.live, 0);
+  const std::size_t threads = threads_for(domain_.cells.resident_bytes() / sizeof(Cell) / cells_each_scanner);
+  make_room(threads);
+  clear_marks();
   ThreadContext context(domain_);
   forget_dropped_files(context);
   Spills(context).seal();
   const std::size_t firm = domain_.budget.firm();
-  const std::size_t threads = threads_for(domain_.cells.resident_bytes() / sizeof(Cell) / cells_each_scanner);
   for (std::size_t share = 0; share < threads; ++share) scanners_.emplace_back(scan_, share, threads);
   try {
     on_threads(threads, [this](std::size_t share) { scanners_[share].scan_cells(); });

@@ -27,6 +27,8 @@ class Saver {
  private:
   [[nodiscard]] std::size_t threads_for(std::size_t pieces) const;
   void on_threads(std::size_t threads, const std::function<void(std::size_t)>& work);
+  void clear_marks();
+  void make_room(std::size_t threads);
   void scan_shared_values();
   void list_new_files();
   void save_spill(ThreadContext& context, Spill& spill);

@@ -20,13 +20,17 @@ constexpr std::size_t copies_share = 32;
 constexpr std::size_t copies_piece_bytes = std::size_t{60} << 10;
 constexpr std::size_t values_at_once = 32;
 
-// About the size of the record that holds the parcel's image.
+}  // namespace
+
 std::size_t record_bytes(const Parcel& parcel) {
   return typical_head_bytes + (parcel.handle_count + parcel.buffer_count) * 2 * sizeof(Address) +
          (parcel.body_bytes <= inline_body_bytes ? parcel.body_bytes : 0);
 }
 
-}  // namespace
+std::size_t record_bytes(const Task& task) {
+  return task.coroutine != nullptr ? typical_head_bytes + task.coroutine->history.events.size()
+                                   : record_bytes(*task.arguments);
+}
 
 void NewFile::write(ThreadContext& context) {
   auto piece = copies.begin();
@@ -204,8 +208,7 @@ void Scanner::limit_copies() {
 
 void Scanner::scan_task(Cell& cell) {
   const std::lock_guard hold(cell.lock);
-  const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
-  if (stamp == 0 || stamp > scan_.epoch) return;
+  if (!is_in_cut(cell.task_epoch.load(std::memory_order_acquire), scan_.epoch)) return;
   Task& task = *cell.producer;
   std::optional<ParcelLock> hold_arguments;
   if (task.coroutine == nullptr) hold_arguments.emplace(*task.arguments);
@@ -215,8 +218,7 @@ void Scanner::scan_task(Cell& cell) {
     task.coroutine != nullptr ? save_lasting_block(block) : save_block(open_tasks_, block);
   });
   for (Spill* const spill : spills_of(task)) found_.spills.push_back(&Spills(context_).retain(*spill));
-  if (!keep(task.saved, task.coroutine != nullptr ? typical_head_bytes + task.coroutine->history.events.size()
-                                                  : record_bytes(*task.arguments))) {
+  if (!keep(task.saved, record_bytes(task))) {
     found_.savable = write_task_record(context_, scratch_, task) && found_.savable;
     task.saved = add_copy(open_tasks_, scratch_.bytes());
   }
@@ -228,11 +230,10 @@ void Scanner::scan_cells() {
   const auto visit = [&](Cell& cell) {
     // Neither stamp can newly fall within the cut, and a value that is in it cannot be freed.
     const Epoch set_in = cell.value_epoch.load(std::memory_order_acquire);
-    if (set_in != 0 && set_in <= epoch) found_values_.push_back(&cell);
+    if (is_in_cut(set_in, epoch)) found_values_.push_back(&cell);
     if (set_in > epoch) found_.newer_bytes += sizeof cell + cell.value_bytes.load(relaxed);
     if (found_values_.size() == values_at_once) scan_values();
-    const Epoch stamp = cell.task_epoch.load(std::memory_order_acquire);
-    if (stamp != 0 && stamp <= epoch) scan_task(cell);
+    if (is_in_cut(cell.task_epoch.load(std::memory_order_acquire), epoch)) scan_task(cell);
     limit_copies();
   };
   scan_.domain.cells.each(visit, share_, shares_);

@@ -18,6 +18,12 @@ inline constexpr std::uint64_t full_file_bytes = std::uint64_t{32} << 20;
 inline constexpr std::size_t tolerated_small_files = 256;
 inline constexpr std::uint64_t small_file_bytes = full_file_bytes / 16;
 
+// Of a cell's value or task, by its stamp.
+[[nodiscard]] constexpr bool is_in_cut(Epoch stamp, Epoch cut) { return stamp != 0 && stamp <= cut; }
+// About the size of its record.
+[[nodiscard]] std::size_t record_bytes(const Parcel& parcel);
+[[nodiscard]] std::size_t record_bytes(const Task& task);
+
 // A data file whose records are not all written yet. A value's or task's record is copied at the scan. A
 // block is only held, and is written from where it lies.
 struct NewFile {

@@ -11,3 +11,4 @@ troth_test(prefaulter_test SOURCES prefaulter_test.cpp LIBRARIES troth::troth tr
 troth_test(link_index_test SOURCES link_index_test.cpp LIBRARIES troth::troth troth_memory)
 troth_test(core_map_test SOURCES core_map_test.cpp LIBRARIES troth::troth troth_memory troth_security)
 troth_test(cut_policy_test SOURCES cut_policy_test.cpp)
+troth_test(compaction_test SOURCES compaction_test.cpp LIBRARIES troth::troth troth_memory)

@@ -83,6 +83,7 @@ class CurrentAttempt {
   void drop_pending() { pending_ = {}; }
   [[nodiscard]] bool should_regain_histories() const;
   [[nodiscard]] bool has_failed_cut() const { return cuts_.has_failed(tally_); }
+  [[nodiscard]] bool has_failed_to_save() const { return failed_to_save_; }
   // Returns whether another spare is worth a new attempt, which loses little only at the first failure.
   [[nodiscard]] bool note_failed_cut();
   void abandon_cut(std::int64_t epoch);

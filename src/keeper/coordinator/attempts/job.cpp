@@ -594,6 +594,11 @@ Json Job::summary() const {
         "or `troth forget` those that are gone";
   }
   if (!tally.note.empty()) summary["note"] = tally.note;
+  if (!tally.note.empty() && current_->has_failed_to_save()) {
+    const double running = std::chrono::duration<double>(now() - current_->began()).count();
+    const double unsaved = std::clamp(unix_seconds() - record_.checkpoint_at, 0.0, running);
+    summary["note"] = fmt::format("{}; a failure would now repeat {:.0f} s of work", tally.note, unsaved);
+  }
   if (current_->signal().finishing && !result_->problem().empty()) {
     summary["waiting"] = "the result needs two copies: " + result_->problem();
   }
