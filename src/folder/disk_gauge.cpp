@@ -15,6 +15,7 @@ constexpr double far_slower = 5;
 // A disk lags if it has been waited for during `patience` of the last `window`.
 constexpr Duration window = 15s;
 constexpr Duration patience = 12s;
+constexpr Duration present = 3s;
 constexpr Duration sync_patience = 40s;
 constexpr std::uint64_t least_bytes_a_second = 5 << 20;
 
@@ -83,16 +84,27 @@ std::uint64_t DiskGauge::awaited_bytes() const {
   return moved_ ? 0 : bytes;
 }
 
-std::optional<DiskWork> DiskGauge::lag() const {
-  const Duration waited = static_cast<Duration::rep>(waited_ticks_) * tick_period;
-  if (waited < patience || calls_.empty()) return std::nullopt;
-  DiskWork work{seconds_in(waited), 1, awaited_bytes()};
-  for (const Sample& sample : samples_) {
-    if (!sample.waits) continue;
-    work.syncs += sample.syncs;
-    work.bytes += sample.bytes;
+std::optional<DiskWork> DiskGauge::slow_work_of_last(Duration time, Duration least) const {
+  DiskWork work{0, 1, awaited_bytes() / static_cast<std::uint64_t>(window / time)};
+  Duration waited{};
+  for (auto sample = samples_.rbegin(); sample != samples_.rend() && time > 0s;
+       ++sample, time -= tick_period) {
+    if (!sample->waits) continue;
+    waited += tick_period;
+    work.syncs += sample->syncs;
+    work.bytes += sample->bytes;
   }
-  if (work.is_far_slower_than(ordinary_pace)) return work;
+  work.seconds = seconds_in(waited);
+  return waited >= least && work.is_far_slower_than(ordinary_pace) ? std::optional(work) : std::nullopt;
+}
+
+bool DiskGauge::has_lately_been_slow() const { return slow_work_of_last(window, patience / 2).has_value(); }
+
+std::optional<DiskWork> DiskGauge::lag() const {
+  if (calls_.empty()) return std::nullopt;
+  // Other disks are tried as they are now, so this one must still be slow.
+  if (const auto work = slow_work_of_last(window, patience); work && slow_work_of_last(present, present / 2))
+    return work;
   // The device may be busy for others, while the keeper's own file system stands still.
   const auto is_overdue = [this](const Call& call) {
     return ticked_ > call.began + deadline_for(call.bytes);
@@ -102,7 +114,9 @@ std::optional<DiskWork> DiskGauge::lag() const {
   return DiskWork{seconds_in(ticked_ - overdue->began), 1, overdue->bytes};
 }
 
-bool DiskGauge::is_silent() const { return moved_ && silence_ >= patience; }
+bool DiskGauge::seems_silent() const { return silence_ >= patience; }
+
+bool DiskGauge::is_silent() const { return moved_ && seems_silent(); }
 
 bool DiskGauge::is_dead() const { return silence_ > deadline_for(awaited_bytes()); }
 

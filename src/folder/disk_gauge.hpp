@@ -55,6 +55,10 @@ class DiskGauge {
 
   // Its latest work, if that has held the keeper up and an ordinary disk would have been far quicker.
   [[nodiscard]] std::optional<DiskWork> lag() const;
+  // It has lately been slow for some seconds, whatever it is now.
+  [[nodiscard]] bool has_lately_been_slow() const;
+  // No call has ended for a while. Without the device's count, it may be busy with a large one.
+  [[nodiscard]] bool seems_silent() const;
   // It is waited for, and is known to have done nothing for a while.
   [[nodiscard]] bool is_silent() const;
   // It has shown nothing for so long that no other disk need be compared with it.
@@ -67,6 +71,8 @@ class DiskGauge {
     std::uint64_t bytes = 0;
   };
 
+  // None unless it was waited for during `least` of that time, and was far slower than an ordinary disk.
+  [[nodiscard]] std::optional<DiskWork> slow_work_of_last(Duration time, Duration least) const;
   [[nodiscard]] std::uint64_t awaited_bytes() const;
 
   Duration ticked_{};

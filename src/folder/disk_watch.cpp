@@ -14,10 +14,12 @@ using namespace std::chrono_literals;
 
 namespace {
 
+constexpr const char* no_answer = "its disk does not answer";
 constexpr Duration probe_period = 1s;
 constexpr std::size_t probes_a_sync = 2;
 constexpr std::size_t most_probing_keepers = 8;  // more on one host sync no more often in all
 constexpr Duration judgement_period = 3s;
+constexpr Duration suspicion_span = 15s;
 constexpr Duration quiet_period = 1min;
 constexpr Duration failure_patience = 12s;
 // A disk that is quick only in bursts passes every trial, and each return costs jobs a restart.
@@ -30,6 +32,10 @@ dev_t device_of(const fs::path& folder) {
 }
 
 }  // namespace
+
+bool DiskWatch::Disk::hangs() const {
+  return unseen_for > failure_patience || gauge.is_dead() || (gauge.is_silent() && (is_behind || is_alone));
+}
 
 void DiskWatch::start(const std::vector<fs::path>& folders) {
   for (const fs::path& folder : folders) {
@@ -82,8 +88,12 @@ void DiskWatch::probe(Disk& disk, bool syncs) {
   std::unique_lock lock(mutex_);
   Disk& first = *first_on(disk.device);
   const auto call = first.gauge.begin(0);
+  disk.unseen_for = 0s;
   lock.unlock();
   const dev_t device = device_of(disk.folder);
+  lock.lock();
+  disk.unseen_for.reset();
+  lock.unlock();
   std::string error;
   try {
     touch(disk.folder, syncs && &first == &disk);
@@ -104,6 +114,7 @@ void DiskWatch::tick() {
   for (std::size_t folder = 0; folder < disks_.size(); ++folder) {
     Disk& disk = disks_[folder];
     disk.gauge.tick(disk.gauge.is_in_use() ? bytes_moved_by(disk.device) : std::nullopt);
+    if (disk.unseen_for) *disk.unseen_for += tick_period;
     disk.has_hung = disk.has_hung || disk.hangs();
     if (disk.is_being_judged || ticked_ < disk.next_judgement ||
         !(disk.is_behind || disk.failing_since || disk.gauge.lag()))
@@ -152,7 +163,13 @@ void DiskWatch::judge(std::size_t folder) {
   lock.lock();
   disk.is_alone = !paces;
   if (paces && paces->empty()) return;
-  conclude(disk, paces && work->is_far_slower_than_most(*paces));
+  const bool is_slower = paces && work->is_far_slower_than_most(*paces);
+  // A fault that all disks shared may have ended while the others were asked, so it takes two findings.
+  const bool was_suspect = ticked_ < disk.suspect_until;
+  if (!is_slower && was_suspect && disk.is_behind) return;  // the others may be busy for a moment
+  disk.suspect_until = is_slower ? ticked_ + suspicion_span : Duration();
+  if (is_slower && !was_suspect && !disk.is_behind && !disk.gauge.seems_silent()) return;
+  conclude(disk, is_slower);
   if (paces && !disk.is_behind && ticked_ >= std::exchange(disk.quiet_until, ticked_ + quiet_period))
     log_line(fmt::format("the disk of {} is slow, but so are those of other machines", disk.folder.string()));
 }
@@ -176,7 +193,7 @@ DiskPace DiskWatch::pace_of(std::size_t folder) {
   constexpr DiskPace no_example{.fails = true};
   std::unique_lock lock(mutex_);
   Disk& disk = *first_on(disks_.at(folder).device);
-  if (disk.is_behind || disk.gauge.lag()) return no_example;
+  if (disk.is_behind || disk.gauge.lag() || disk.gauge.has_lately_been_slow()) return no_example;
   if (disk.tried && (disk.is_on_trial || ticked_ < disk.tried->first + 2 * judgement_period))
     return disk.tried->second;
   lock.unlock();
@@ -192,7 +209,7 @@ DiskPace DiskWatch::pace_of(std::size_t folder) {
 std::string DiskWatch::fault() const {
   const std::lock_guard lock(mutex_);
   for (const Disk& disk : disks_) {
-    if (disk.hangs()) return "its disk does not answer";
+    if (disk.hangs()) return no_answer;
     if (!disk.error.empty()) return "its disk has failed: " + disk.error;
   }
   return "";
@@ -202,6 +219,7 @@ std::string DiskWatch::slowness() const {
   const std::lock_guard lock(mutex_);
   const auto behind = std::ranges::find_if(disks_, &Disk::is_behind);
   if (behind == disks_.end()) return "";
+  if (behind->gauge.seems_silent()) return no_answer;
   return keeps_failing(*behind) ? "writes to its disk keep failing"
                                 : "its disk is far slower than those of other machines";
 }

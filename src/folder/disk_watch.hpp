@@ -46,22 +46,22 @@ class DiskWatch final : private SyncObserver {
     dev_t device = 0;
     DiskGauge gauge;  // unused if an earlier folder is on the same device
     std::string error;
+    std::optional<Duration> unseen_for;     // the probe asks what the folder is, which no slow disk holds up
     std::optional<Duration> failing_since;  // its writes have, with no trial passed since
     bool is_on_trial = false;
     std::optional<std::pair<Duration, DiskPace>> tried;
 
     bool is_being_judged = false;
     Duration next_judgement{};
-    Duration quiet_until{};  // in the log
-    bool is_alone = false;   // it lags, and there is no other to compare it with
+    Duration quiet_until{};    // in the log
+    bool is_alone = false;     // it lags, and there is no other to compare it with
+    Duration suspect_until{};  // it has been found behind once
     bool is_behind = false;
     bool has_hung = false;    // since it fell behind
     Duration behind_until{};  // at least
     Duration next_stay{};     // behind, should it relapse soon
 
-    [[nodiscard]] bool hangs() const {
-      return gauge.is_dead() || (gauge.is_silent() && (is_behind || is_alone));
-    }
+    [[nodiscard]] bool hangs() const;
   };
 
   int watch_sync(int descriptor, int (*sync)(int)) override;

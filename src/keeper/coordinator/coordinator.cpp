@@ -563,10 +563,12 @@ void Coordinator::forget(const Json& request, const Reply& reply) {
 void Coordinator::retire(const std::string& machine, const Names& others, const Reply& reply) {
   const Roster::Entry* entry = roster_.find(machine);
   if (entry == nullptr) return reply(refusal("there is no machine " + machine));
-  if (entry->state == "down") return reply(refusal(machine + " is down; start it, or use troth forget"));
+  if (entry->state == "down" && !roster_.slow().contains(machine))
+    return reply(refusal(machine + " is down; start it, or use troth forget"));
   if (roster_.count_staying() == (roster_.is_retiring(machine) ? 0 : 1))
     return reply(refusal("the cluster has no other machine"));
   roster_.retire(machine, roster_.lingers(machine));
+  if (entry->state == "down") return reply({{"waiting", "its disk is slow, and jobs are leaving it"}});
   for (const std::string& other : others) {
     if (other != machine && roster_.is_up(other) &&
         (roster_.is_retiring(other) || roster_.count_staying() > 1))

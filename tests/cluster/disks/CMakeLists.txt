@@ -15,6 +15,7 @@ target_link_libraries(churner PRIVATE troth::troth)
 set_target_properties(churner PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 troth_test(disk_gauge_test UNSANITIZED SOURCES disk_gauge_test.cpp LIBRARIES troth_folder)
-foreach(suite IN ITEMS Hung Slow SlowFlush Failing Needed AllSlow)
+foreach(suite IN ITEMS Hung Slow SlowFlush Failing Needed Queued Retiring AllSlow)
   troth_cluster_test(slow_disks_${suite} test_slow_disks.py ${suite}Test)
 endforeach()
+troth_cluster_test(disks_room test_room.py)

@@ -50,6 +50,16 @@ TEST_F(Gauge, ASlowDiskLagsOnlyBehindQuickOnesAndNeverHangs) {
   EXPECT_FALSE(work.is_far_slower_than_most({{.fails = true}, {.sync_seconds = 0.002}}));
 }
 
+TEST_F(Gauge, ADiskWhoseStallHasPassedNeitherLagsNorServesAsAnExample) {
+  (void)gauge.begin(0);
+  pass(14s, 0);
+  pass(3s, 60);
+  EXPECT_FALSE(gauge.lag());
+  EXPECT_TRUE(gauge.has_lately_been_slow());
+  pass(12s, 60);
+  EXPECT_FALSE(gauge.has_lately_been_slow());
+}
+
 TEST_F(Gauge, ASoundDiskWithMuchToWriteDoesNotLag) {
   (void)gauge.begin(10'000 * mib);
   pass(100s, 100);

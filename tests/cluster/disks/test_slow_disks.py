@@ -88,6 +88,26 @@ class NeededTest(SlowDiskCase):
         self.await_machine(self.other, "down", SLOW)
 
 
+class QueuedTest(SlowDiskCase):
+    def test_a_running_job_leaves_a_slow_machine_that_a_queued_one_needs(self) -> None:
+        job = self.submit_saver()
+        self.submit(options=("--machines", "3:3", "--priority", -1))
+        self.disks[self.other].set(mib_a_second=0.2)
+        eventually("it runs on two", lambda: self.job(job).get("machines") == 2)
+        self.await_checkpoint(job, attempt=2)
+        self.await_machine(self.other, "up", SLOW)
+
+
+class RetiringTest(SlowDiskCase):
+    def test_a_machine_that_has_been_left_out_can_be_retired(self) -> None:
+        job = self.submit_saver()
+        self.disks[self.other].set(mib_a_second=2)
+        self.await_machine(self.other, "down", SLOW)
+        self.troth("retire", self.other)
+        self.assertNotIn(self.other, [machine["name"] for machine in self.status()["machines"]])
+        self.await_checkpoint(job, attempt=2)
+
+
 class AllSlowTest(SlowDiskCase):
     def test_none_is_left_out_when_all_disks_are_slow(self) -> None:
         job = self.submit_saver()

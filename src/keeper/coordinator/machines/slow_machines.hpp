@@ -14,6 +14,7 @@ class SlowMachines {
   void tick();
 
  private:
+  [[nodiscard]] bool is_in_use(const std::string& name) const;
   [[nodiscard]] std::set<std::string> needed_of(const std::set<std::string>& slow) const;
 
   Roster& roster_;
