@@ -35,8 +35,10 @@ void Acquaintances::follow(const Board& board, const Names& changed_keys) {
 
 void Acquaintances::answer(const Json& request, Json& answer) {
   if (request.at("timeline") != timeline_) return;
-  for (const std::string& name : request.value("forgotten", Names()))
-    has_changed_ = met_.erase(name) > 0 || has_changed_;
+  for (const std::string& name : request.value("forgotten_machines", Names())) {
+    // It may have joined again since.
+    if (met_.contains(name) && met_.at(name).timeline != timeline_) has_changed_ = met_.erase(name) > 0;
+  }
   if (!request.contains("wants_unlisted")) return;
   Json& unlisted = answer["unlisted"] = Json::object();
   for (const auto& [name, seen] : met_) {

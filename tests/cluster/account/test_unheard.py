@@ -54,6 +54,8 @@ class ConsentTest(UnheardCase):
         self.start_keepers(*OLD)
         self.troth("ready", "--machines", 3)
         self.assertEqual(self.names(), list(OLD))
+        eventually("no keeper remembers it", lambda: not any(
+            '"late"' in (self.folder(name) / "keeper.met").read_text() for name in OLD))
 
     def test_so_it_does_if_the_catalog_waits_for_the_machine_but_not_for_one_that_has_been_heard_since(self) -> None:
         self.up(3)

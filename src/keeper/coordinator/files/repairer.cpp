@@ -580,7 +580,7 @@ std::vector<Repairer::Release> Repairer::due_releases() {
       request["present"] = present_lives();
     }
     if (!told.has_named_unlisted) request["wants_unlisted"] = true;
-    if (!told.forgotten.empty()) request["forgotten"] = std::exchange(told.forgotten, {});
+    if (!told.forgotten.empty()) request["forgotten_machines"] = std::exchange(told.forgotten, {});
     if (const Lives revived = take_revived(told); !revived.runs.empty()) request["revived"] = revived;
     if (std::exchange(told.deletions, count_fates()) != count_fates()) {
       Deletions gone = deleted_;
