@@ -231,6 +231,7 @@ Entries name releases by commit: e7665cb and 4e8ca06 are 0.2.0's two updates, 18
 - [fault-campaigns](testing/fault-campaigns.md): What the campaigns found.
 - [fault-harness](testing/fault-harness.md): What the harness missed, and the promises that it checks.
 - [harness-races](testing/harness-races.md): Races in the cluster tests' harness.
+- [groups-and-sites-under-seeds](testing/groups-and-sites-under-seeds.md): The coordinator's seeds get groups and a site's etcd.
 - [independent-check](testing/independent-check.md): Each promise, what the clients' record covered, and what it did not.
 - [simulator](testing/simulator.md): The simulator's design, and what it found.
 - [size-of-the-code](testing/size-of-the-code.md): What made the code grow, what was deleted, and the price of deleting more.
